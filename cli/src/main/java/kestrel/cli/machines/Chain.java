@@ -1,5 +1,6 @@
 package kestrel.cli.machines;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -7,22 +8,19 @@ import kestrel.funds.FundsMachine;
 import kestrel.matching.MatchingMachine;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Listing;
-import kestrel.protocol.Reason;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
-import kestrel.protocol.client.ReportCursor;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
-import kestrel.state.LeaderContext;
-import kestrel.state.Leadership;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
-import org.jspecify.annotations.Nullable;
 
-/** A funds leader, a follower, the shards and settlement, which take turns on one thread. */
-final class Chain implements LeaderContext {
+/**
+ * The state machines on one thread. In a cluster each has a core's cache to itself, and funds lives on that. So a pilot leads
+ * the shards and settlement, and the leader and the follower that are timed then go through a whole turn's batches, one after
+ * the other.
+ */
+final class Chain {
     enum Stage {
         DECIDING,
         FEEDBACK,
@@ -33,138 +31,133 @@ final class Chain implements LeaderContext {
         REDUCING
     }
 
-    final long[] spentNanos = new long[Stage.values().length];
-
-    /** Of every reply, and every byte of every log. */
-    final CRC32C digest = new CRC32C();
-
-    long denied;
-
-    private final int shardCount;
-    private final FundsMachine leader = new FundsMachine(new Memory(), 0);
-    private final FundsMachine follower = new FundsMachine(new Memory(), 0);
-    private final MatchingMachine[] shards;
-    private final SettlementMachine settlement;
-    private final Encoder body = new Encoder();
-    private final Encoder replies = new Encoder();
-    private final Encoder effects = new Encoder();
-    private final Encoder[] slices;
-    private final Encoder[] results;
-    private final Encoder[] trades;
-    private final Encoder[] ledger;
-    private final Decoder[] sliceViews;
-    private final Decoder in = new Decoder();
-    private final Leadership leadership;
-    private final FeedbackReducer reducer;
-    private final ReplicatedMachine.Batch sealed = new ReplicatedMachine.Batch() {
-        @Override
-        public Decoder body() {
-            return in.wrap(body);
-        }
-
+    /** What went into one batch and came of it. */
+    @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
+    private record Step(List<byte[]> messages, long nowNanos, long stamp, Decoder body, List<Decoder> slices, byte[] effects)
+            implements ReplicatedMachine.Batch {
         @Override
         public Decoder slice(int lane) {
-            return sliceViews[lane].wrap(slices[lane]);
+            return slices.get(lane);
         }
-    };
+    }
 
-    private long micros = 1_800_000_000_000_000L;
-    private long stamp;
+    private final Leader pilot;
+    private final Leader leader;
+    private final FundsMachine follower = new FundsMachine(new Memory(), 0);
+    private final List<MatchingMachine> shards;
+    private final SettlementMachine settlement;
+    private final FeedbackReducer reducer;
+    private final List<Encoder> results;
+    private final List<Encoder> trades;
+    private final List<Encoder> ledger;
+    private final Decoder in = new Decoder();
+    private final List<Step> steps = new ArrayList<>();
+
+    /** Of every reply, and every byte of every log. */
+    private final CRC32C digest = new CRC32C();
+
+    private long[] spentNanos = new long[Stage.values().length];
     private long lapNanos;
 
     Chain(Venue venue) {
-        Listing listing = venue.listing();
-        shardCount = listing.shards();
-        shards = Stream.generate(() -> new MatchingMachine(new Memory()))
-                .limit(shardCount)
-                .toArray(MatchingMachine[]::new);
+        int shardCount = venue.listing().shards();
+        pilot = new Leader(venue);
+        leader = new Leader(venue);
+        shards = Stream.generate(() -> new MatchingMachine(new Memory())).limit(shardCount).toList();
         settlement = new SettlementMachine(new Memory(), shardCount);
-        slices = encoders(listing.lanes());
-        results = encoders(listing.lanes());
-        trades = encoders(listing.lanes());
-        ledger = encoders(listing.lanes());
-        sliceViews = Stream.generate(Decoder::new).limit(listing.lanes()).toArray(Decoder[]::new);
-        leadership = leader.lead(this);
-        leadership.configure(venue);
-        reducer = leader.newReducer();
+        reducer = pilot.machine.newReducer();
+        results = Stream.generate(Encoder::new).limit(shardCount).toList();
+        trades = Stream.generate(Encoder::new).limit(shardCount).toList();
+        ledger = Stream.generate(Encoder::new).limit(shardCount + 1L).toList();
     }
 
-    /** Takes one batch through every machine, and its feedback into the next. The time is the traffic's own. */
-    void run(List<Encoder> messages, long nowNanos) {
+    void runBatch(List<byte[]> messages, long nowNanos) {
+        pilot.decide(messages, nowNanos);
         lapNanos = System.nanoTime();
-        for (Encoder message : messages) {
-            leadership.onMessage(0, in.wrap(message));
-        }
-        for (boolean more = true; more; ) {
-            more = leadership.work(nowNanos);
-        }
-        stamp = Stamp.next(stamp, micros += 100, 0);
-        leadership.seal(stamp);
-        lap(Stage.DECIDING);
-        follower.apply(stamp, sealed);
-        lap(Stage.FOLLOWER);
         match();
         lap(Stage.MATCHING);
         settle();
         lap(Stage.SETTLEMENT);
-        reduce();
+        Decoder reduced = reduce();
         lap(Stage.REDUCING);
-        forgetBatch();
-        lapNanos = System.nanoTime();
-        leadership.onFeedback(in.wrap(effects));
-        lap(Stage.FEEDBACK);
+        byte[] effects = new Encoder(0).raw(reduced).toArray();
+        List<Decoder> slices = pilot.slices.stream().map(slice -> Decoder.of(slice.toArray())).toList();
+        steps.add(new Step(messages, nowNanos, pilot.stamp, Decoder.of(pilot.body.toArray()), slices, effects));
+        for (List<Encoder> part : List.of(List.of(pilot.body, pilot.replies), pilot.slices, results, trades, ledger)) {
+            for (Encoder bytes : part) {
+                digest.update(bytes.array(), 0, bytes.size());
+                bytes.clear();
+            }
+        }
+        pilot.feed(effects);
     }
 
-    /** Ends the run, and fails unless the follower has the leader's balances. */
-    void compareCopies() {
-        follower.apply(Stamp.next(stamp, micros, 0), sealed);
-        Invariant.check(digestOfBalances(leader) == digestOfBalances(follower), "the follower equals the leader");
+    /** Returns the nanoseconds that each stage took in this turn. */
+    long[] endTurn() {
+        lapNanos = System.nanoTime();
+        for (Step step : steps) {
+            leader.decide(step.messages, step.nowNanos);
+            lap(Stage.DECIDING);
+            leader.feed(step.effects);
+            lap(Stage.FEEDBACK);
+        }
+        for (Step step : steps) {
+            follower.apply(step.stamp, step);
+        }
+        lap(Stage.FOLLOWER);
+        steps.clear();
+        long[] spent = spentNanos;
+        spentNanos = new long[spent.length];
+        return spent;
+    }
+
+    /** Says what was written. It fails unless the three copies of funds have the same balances. */
+    String finish() {
+        // The follower lacks the feedback of the open batch, so this goes on until there is none.
+        do {
+            runBatch(List.of(), 0);
+        } while (!pilot.body.isEmpty());
+        endTurn();
+        long copies = Stream.of(pilot.machine, leader.machine, follower).map(Chain::digestOfBalances).distinct().count();
+        Invariant.check(copies == 1, "all copies of funds are equal");
+        return "digest %08x, %d denied".formatted(digest.getValue(), pilot.denied);
     }
 
     private void match() {
-        for (int shard = 0; shard < shardCount; shard++) {
-            if (!slices[shard].isEmpty()) {
-                shards[shard].apply(0, stamp, in.wrap(slices[shard]), results[shard]);
-                trades[shard].raw(shards[shard].lastTrades().bytes());
+        for (int shard = 0; shard < shards.size(); shard++) {
+            if (!pilot.slice(shard).isEmpty()) {
+                shards.get(shard).apply(0, pilot.stamp, in.wrap(pilot.slice(shard)), results.get(shard));
+                trades.get(shard).raw(shards.get(shard).lastTrades().bytes());
             }
         }
     }
 
     private void settle() {
-        settle(shardCount, slices[shardCount]);
-        for (int shard = 0; shard < shardCount; shard++) {
-            settle(shard, trades[shard]);
+        settle(shards.size(), pilot.slice(shards.size()));
+        for (int shard = 0; shard < shards.size(); shard++) {
+            settle(shard, trades.get(shard));
         }
         settlement.finishRun();
     }
 
     private void settle(int lane, Encoder entry) {
         if (!entry.isEmpty()) {
-            settlement.applyInRun(lane, stamp, in.wrap(entry), ledger[lane]);
+            settlement.applyInRun(lane, pilot.stamp, in.wrap(entry), ledger.get(lane));
         }
     }
 
-    private void reduce() {
-        for (int shard = 0; shard < shardCount; shard++) {
-            if (!results[shard].isEmpty()) {
-                reducer.results(shard, stamp, in.wrap(results[shard]));
+    private Decoder reduce() {
+        for (int shard = 0; shard < shards.size(); shard++) {
+            if (!results.get(shard).isEmpty()) {
+                reducer.results(shard, pilot.stamp, in.wrap(results.get(shard)));
             }
         }
         for (Encoder entry : ledger) {
             if (!entry.isEmpty()) {
-                reducer.ledger(stamp, in.wrap(entry));
+                reducer.ledger(pilot.stamp, in.wrap(entry));
             }
         }
-        effects.clear().raw(reducer.finish());
-    }
-
-    private void forgetBatch() {
-        for (Encoder[] part : List.of(new Encoder[] {body, replies}, slices, results, trades, ledger)) {
-            for (Encoder bytes : part) {
-                digest.update(bytes.array(), 0, bytes.size());
-                bytes.clear();
-            }
-        }
+        return reducer.finish();
     }
 
     private void lap(Stage stage) {
@@ -177,60 +170,5 @@ final class Chain implements LeaderContext {
         long[] hash = {0};
         machine.forEachBalance(balance -> hash[0] = 31 * hash[0] + balance.hashCode());
         return hash[0];
-    }
-
-    private static Encoder[] encoders(int count) {
-        return Stream.generate(Encoder::new).limit(count).toArray(Encoder[]::new);
-    }
-
-    @Override
-    public Encoder body() {
-        return body;
-    }
-
-    @Override
-    public Encoder slice(int lane) {
-        return slices[lane];
-    }
-
-    @Override
-    public void reply(int origin, Encoder message) {
-        replies.blob(message);
-    }
-
-    @Override
-    public void onDenied(Reason reason) {
-        denied++;
-    }
-
-    @Override
-    public void requestSeal() {}
-
-    @Override
-    public void requestWatermark() {}
-
-    @Override
-    public long micros() {
-        return micros;
-    }
-
-    @Override
-    public long stampFloor() {
-        return stamp;
-    }
-
-    @Override
-    public ReportCursor resultsCursor() {
-        return new ReportCursor(shardCount);
-    }
-
-    @Override
-    public boolean isShardLive(int shard) {
-        return true;
-    }
-
-    @Override
-    public @Nullable Reason pressure() {
-        return null;
     }
 }

@@ -1,7 +1,6 @@
 package kestrel.cli.machines;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -74,18 +73,16 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     /** Runs {@link MachineTimes#TURN} requests in batches of this size, and gives the nanoseconds that each stage took. */
     @Override
     public long[] apply(int batchSize) {
-        Arrays.fill(chain.spentNanos, 0);
         for (int sent = 0; sent < MachineTimes.TURN; sent += batchSize) {
             runBatch(Math.min(batchSize, MachineTimes.TURN - sent));
         }
-        return chain.spentNanos.clone();
+        return chain.endTurn();
     }
 
     /** Ends the run, and says what it wrote. */
     @Override
     public String get() {
-        chain.compareCopies();
-        return "digest %08x, %d denied".formatted(chain.digest.getValue(), chain.denied);
+        return chain.finish();
     }
 
     private void runBatch(int size) {
@@ -108,12 +105,13 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
                 first.run.write(next.request, first.message);
             }
         }
-        chain.run(messages, nowNanos);
+        chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 
     private void call(int connection, Call call) {
         Encoder message = Envelope.write(connection, KEY, new Encoder());
         call.write(message);
-        chain.run(List.of(message), 0);
+        chain.runBatch(List.of(message.toArray()), 0);
+        chain.endTurn();
     }
 }

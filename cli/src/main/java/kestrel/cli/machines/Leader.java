@@ -1,0 +1,110 @@
+package kestrel.cli.machines;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.funds.FundsMachine;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.protocol.client.ReportCursor;
+import kestrel.state.LeaderContext;
+import kestrel.state.Leadership;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
+
+/** A funds leader in a frame that commits each batch at once. */
+final class Leader implements LeaderContext {
+    final FundsMachine machine = new FundsMachine(new Memory(), 0);
+    final Encoder body = new Encoder();
+    final Encoder replies = new Encoder();
+    final List<Encoder> slices;
+    long stamp;
+    long denied;
+
+    private final Leadership leadership;
+    private final Decoder in = new Decoder();
+    private final int shardCount;
+    private long micros = 1_800_000_000_000_000L;
+
+    Leader(Venue venue) {
+        shardCount = venue.listing().shards();
+        slices = Stream.generate(Encoder::new).limit(venue.listing().lanes()).toList();
+        leadership = machine.lead(this);
+        leadership.configure(venue);
+    }
+
+    /** Seals the batch. The time is the traffic's own. */
+    void decide(List<byte[]> messages, long nowNanos) {
+        for (byte[] message : messages) {
+            leadership.onMessage(0, in.wrap(message, 0, message.length));
+        }
+        for (boolean more = true; more; ) {
+            more = leadership.work(nowNanos);
+        }
+        stamp = Stamp.next(stamp, micros += 100, 0);
+        leadership.seal(stamp);
+    }
+
+    /** Opens the next batch with these effects. */
+    void feed(byte[] effects) {
+        body.clear();
+        replies.clear();
+        for (Encoder slice : slices) {
+            slice.clear();
+        }
+        leadership.onFeedback(in.wrap(effects, 0, effects.length));
+    }
+
+    @Override
+    public Encoder body() {
+        return body;
+    }
+
+    @Override
+    public Encoder slice(int lane) {
+        return slices.get(lane);
+    }
+
+    @Override
+    public void reply(int origin, Encoder message) {
+        replies.blob(message);
+    }
+
+    @Override
+    public void onDenied(Reason reason) {
+        denied++;
+    }
+
+    @Override
+    public void requestSeal() {}
+
+    @Override
+    public void requestWatermark() {}
+
+    @Override
+    public long micros() {
+        return micros;
+    }
+
+    @Override
+    public long stampFloor() {
+        return stamp;
+    }
+
+    @Override
+    public ReportCursor resultsCursor() {
+        return new ReportCursor(shardCount);
+    }
+
+    @Override
+    public boolean isShardLive(int shard) {
+        return true;
+    }
+
+    @Override
+    public @Nullable Reason pressure() {
+        return null;
+    }
+}

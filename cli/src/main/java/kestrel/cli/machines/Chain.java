@@ -33,7 +33,8 @@ final class Chain {
 
     /** What went into one batch and came of it. */
     @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
-    private record Step(List<byte[]> messages, long nowNanos, long stamp, Decoder body, List<Decoder> slices, byte[] effects)
+    private record Step(
+            List<byte[]> messages, long nowNanos, long stamp, Decoder body, List<Decoder> slices, byte[] effects)
             implements ReplicatedMachine.Batch {
         @Override
         public Decoder slice(int lane) {
@@ -63,7 +64,9 @@ final class Chain {
         int shardCount = venue.listing().shards();
         pilot = new Leader(venue);
         leader = new Leader(venue);
-        shards = Stream.generate(() -> new MatchingMachine(new Memory())).limit(shardCount).toList();
+        shards = Stream.generate(() -> new MatchingMachine(new Memory()))
+                .limit(shardCount)
+                .toList();
         settlement = new SettlementMachine(new Memory(), shardCount);
         reducer = pilot.machine.newReducer();
         results = Stream.generate(Encoder::new).limit(shardCount).toList();
@@ -81,7 +84,8 @@ final class Chain {
         Decoder reduced = reduce();
         lap(Stage.REDUCING);
         byte[] effects = new Encoder(0).raw(reduced).toArray();
-        List<Decoder> slices = pilot.slices.stream().map(slice -> Decoder.of(slice.toArray())).toList();
+        List<Decoder> slices =
+                pilot.slices.stream().map(slice -> Decoder.of(slice.toArray())).toList();
         steps.add(new Step(messages, nowNanos, pilot.stamp, Decoder.of(pilot.body.toArray()), slices, effects));
         for (List<Encoder> part : List.of(List.of(pilot.body, pilot.replies), pilot.slices, results, trades, ledger)) {
             for (Encoder bytes : part) {
@@ -118,7 +122,10 @@ final class Chain {
             runBatch(List.of(), 0);
         } while (!pilot.body.isEmpty());
         endTurn();
-        long copies = Stream.of(pilot.machine, leader.machine, follower).map(Chain::digestOfBalances).distinct().count();
+        long copies = Stream.of(pilot.machine, leader.machine, follower)
+                .map(Chain::digestOfBalances)
+                .distinct()
+                .count();
         Invariant.check(copies == 1, "all copies of funds are equal");
         return "digest %08x, %d denied".formatted(digest.getValue(), pilot.denied);
     }

@@ -216,7 +216,8 @@ final class Admission {
                 && context.pressure() == null
                 && context.doubtMicros() == 0
                 && !removals.hasOverdue()
-                && !OrderShares.isCounted(state.orders.size() + (long) requests, capacity.limits().openOrders())
+                && !OrderShares.isCounted(
+                        state.orders.size() + (long) requests, capacity.limits().openOrders())
                 && capacity.books().isAmpleFor(requests, state)
                 && state.balances.size() < capacity.limits().balances();
     }
@@ -273,7 +274,8 @@ final class Admission {
     private boolean hasTooManyOrders(Attachment from, Request order) {
         return from.openOrders != 0
                 && order.tif.canRest()
-                && state.stakes.hasOrders(order.account, from.openOrders, state.listing().shards());
+                && state.stakes.hasOrders(
+                        order.account, from.openOrders, state.listing().shards());
     }
 
     /** A repeat of what has been decided is never refused, which would suggest that no copy had any effect. */

@@ -241,7 +241,8 @@ public final class Barriers {
 
         private boolean mayPassStall() {
             return readsFirst <= readsLast
-                    && (barrier.isAnswered(shard) || (!isAlone() && !unanswered(shard).mayHave(readsFirst, readsLast)));
+                    && (barrier.isAnswered(shard)
+                            || (!isAlone() && !unanswered(shard).mayHave(readsFirst, readsLast)));
         }
     }
 }

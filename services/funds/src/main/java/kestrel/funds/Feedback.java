@@ -189,7 +189,8 @@ final class Feedback {
     }
 
     private int balance() {
-        int balance = state.balances.find(effect.account(), effect.subject(), prefetch.likelyBalance(prefetched[index]));
+        int balance =
+                state.balances.find(effect.account(), effect.subject(), prefetch.likelyBalance(prefetched[index]));
         Invariant.check(balance != NONE, "the ledger posts only to balances that funds knows");
         return balance;
     }

@@ -248,7 +248,8 @@ public final class SessionRequests {
         }
         admission.count(from, run.end - first);
         // Numbers rise within a run, so none of these has an answer.
-        boolean isStraight = first < run.end && group[first].number > sessions.highest(slot) && fences.firings(slot) == 0;
+        boolean isStraight =
+                first < run.end && group[first].number > sessions.highest(slot) && fences.firings(slot) == 0;
         for (int i = first; i < run.end; i++) {
             Request request = group[i];
             if (!from.wasTakenEarly(request.number) && !(isStraight && isCalm && goesStraight(from, run.sender, i))) {

@@ -2,7 +2,6 @@ package kestrel.funds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.zip.CRC32C;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;

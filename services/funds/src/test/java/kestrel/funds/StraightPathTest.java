@@ -61,7 +61,8 @@ class StraightPathTest {
             if (seed % 4 == 2) {
                 Map<Integer, BookUse> shards = Map.of(0, BookUse.NONE, 1, BookUse.NONE);
                 long matching = seed % 8 == 2 ? 40_000 : Long.MAX_VALUE;
-                group.heaps = new Heaps(Long.MAX_VALUE, matching, Long.MAX_VALUE, 1, List.of(new BookHolder(40_000, shards)));
+                group.heaps =
+                        new Heaps(Long.MAX_VALUE, matching, Long.MAX_VALUE, 1, List.of(new BookHolder(40_000, shards)));
             }
             clients.add(FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1));
             Key firm = new Key("firm", "", Key.Access.TRADE, 1, ACCOUNTS - 2, new Allowance(40, 12), false);
@@ -98,8 +99,9 @@ class StraightPathTest {
 
         private void sendRun(FakeClient client) {
             // Some begin with a resend.
-            List<Request> run = new ArrayList<>(
-                    client.sent.tailMap(client.nextNumber - random.nextInt(8) / 7).values());
+            List<Request> run = new ArrayList<>(client.sent
+                    .tailMap(client.nextNumber - random.nextInt(8) / 7)
+                    .values());
             for (int left = random.nextInt(20); left > 0; left--) {
                 Request request = next();
                 request.number = client.nextNumber++;
@@ -110,16 +112,19 @@ class StraightPathTest {
         }
 
         private Request next() {
-            Request earlier = orders.isEmpty() ? new Request() : orders.get(orders.size() - 1 - random.nextInt(Math.min(orders.size(), 40)));
-            long account = rarely() ? ACCOUNTS + 1 : 1 + random.nextInt(ACCOUNTS);
+            Request earlier = orders.isEmpty()
+                    ? new Request()
+                    : orders.get(orders.size() - 1 - random.nextInt(Math.min(orders.size(), 40)));
+            long account = rarely() ? ACCOUNTS + 1 : 1L + random.nextInt(ACCOUNTS);
             int pair = rarely() ? PAIRS : random.nextInt(PAIRS);
-            long price = rarely() ? 0 : 8 + random.nextInt(5);
-            long lots = 1 + random.nextInt(9);
+            long price = rarely() ? 0 : 8L + random.nextInt(5);
+            long lots = 1L + random.nextInt(9);
             Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
             Request request = new Request();
             switch (random.nextInt(12)) {
                 case 0, 1 -> request.cancel(earlier.account, ++lastId, earlier.pair, earlier.clientOrderId);
-                case 2, 3 -> request.replace(earlier.account, ++lastId, earlier.pair, earlier.clientOrderId, price, lots);
+                case 2, 3 ->
+                    request.replace(earlier.account, ++lastId, earlier.pair, earlier.clientOrderId, price, lots);
                 case 4 -> request.market(account, ++lastId, pair, side, lots, side == Side.BUY && !rarely() ? 100 : 0);
                 default -> {
                     TimeInForce tif = TimeInForce.values()[Math.max(0, random.nextInt(10) - 6)];
@@ -148,7 +153,10 @@ class StraightPathTest {
                 case 0 -> group.deadShards.set(0, begins);
                 case 1 -> group.pressure = begins ? Reason.DISK_FULL : null;
                 case 2 -> operate(new SetFrozen(1, begins));
-                default -> operate(new SetPairState(0, !begins ? PairState.OPEN : random.nextBoolean() ? PairState.HALTED : PairState.POST_ONLY));
+                default ->
+                    operate(new SetPairState(
+                            0,
+                            !begins ? PairState.OPEN : random.nextBoolean() ? PairState.HALTED : PairState.POST_ONLY));
             }
         }
 

@@ -13,7 +13,9 @@ public enum Action {
     /** No request, but the time in which a timer may cancel an account's orders. */
     TIMER,
     /** No request, but the venue's taking one order off the book, which runs like one. */
-    REMOVAL;
+    REMOVAL,
+    /** No request, but a {@link Phase}, which runs like one. */
+    PHASE;
 
     public static Action limit(TimeInForce timeInForce) {
         return switch (timeInForce) {
@@ -22,6 +24,10 @@ public enum Action {
             case FOK -> FOK;
             case POST_ONLY -> POST_ONLY;
         };
+    }
+
+    boolean mayRest() {
+        return this == GTC || this == POST_ONLY;
     }
 
     boolean amends() {

@@ -1,5 +1,8 @@
 package kestrel.checker;
 
+import java.util.Comparator;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -13,6 +16,7 @@ final class Book {
     private static final int SENT_TICK = 5;
     private static final int EXPIRES_AT = 6;
     private static final int LAST_SEND = 7;
+    private static final int ARRIVAL = 8;
     private static final int SELLS = 1;
     private static final int POST_ONLY = 2;
     private static final int TOUCHED = 4;
@@ -29,6 +33,18 @@ final class Book {
         int[] oldest = new int[16];
 
         int size;
+    }
+
+    /** Whether a sweep may trade at a price, if its first trade is at another. That is zero for the first trade itself. */
+    interface Reach {
+        boolean includes(long price, long sweptFrom);
+    }
+
+    private record Place(long account, Side side, long rank, long arrival) {
+        static final Comparator<Place> BY_PRIORITY = Comparator.comparingLong(Place::account)
+                .thenComparing(Place::side)
+                .thenComparingLong(place -> -place.rank)
+                .thenComparingLong(Place::arrival);
     }
 
     /** What an order keeps, through its replaces, of the request that placed it. */
@@ -48,9 +64,13 @@ final class Book {
         }
     }
 
-    private final Table orders = new Table(LAST_SEND + 1);
+    private final Table orders = new Table(ARRIVAL + 1);
     private final Levels bids = new Levels();
     private final Levels asks = new Levels();
+    private long arrivals;
+
+    /** Kept only during an auction, where an order meets its account's own orders however deep they lie. */
+    private @Nullable TreeMap<Place, Integer> byAccount;
 
     static boolean within(Side taker, long limit, long price) {
         return taker == Side.BUY ? price <= limit : price >= limit;
@@ -66,14 +86,36 @@ final class Book {
         return levels.size == 0 ? Table.NONE : levels.oldest[levels.size - 1];
     }
 
+    /** The first of an account's own orders that its taker on this side would meet. */
+    int bestOwnFor(long account, Side taker) {
+        if (byAccount == null) {
+            TreeMap<Place, Integer> all = new TreeMap<>(Place.BY_PRIORITY);
+            forEach(order -> all.put(place(order), order));
+            byAccount = all;
+        }
+        Side side = taker == Side.BUY ? Side.SELL : Side.BUY;
+        var best = byAccount.ceilingEntry(new Place(account, side, Long.MAX_VALUE, 0));
+        return best != null && best.getKey().account == account && best.getKey().side == side ? best.getValue() : Table.NONE;
+    }
+
+    void endAuction() {
+        byAccount = null;
+    }
+
+    /** Whether the order took its place before the other. */
+    boolean isEarlier(int order, int other) {
+        return orders.get(order, ARRIVAL) < orders.get(other, ARRIVAL);
+    }
+
     /**
      * How a {@code fok} ends. It counts what is within its limit, before any order of its own unless it cancels those. If
      * the whole side holds too little, it is not fillable whatever work it would take to find that out.
      */
-    Outcome foresee(long account, Side taker, long limit, long quantity, boolean cancelsOwn, int piece) {
+    Outcome foresee(long account, Side taker, long limit, long quantity, boolean cancelsOwn, int piece, Reach reach) {
         Levels levels = taker == Side.BUY ? asks : bids;
         Work work = new Work();
         long wanted = quantity;
+        long sweptFrom = 0;
         for (int level = levels.size - 1; level >= 0; level--) {
             int order = levels.oldest[level];
             do {
@@ -84,6 +126,10 @@ final class Book {
                 if ((work.met() >= piece && expiresAt(order) != 0) || !work.allows(own)) {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
+                if (!own && !reach.includes(price(order), sweptFrom)) {
+                    return Outcome.NOT_FILLABLE;
+                }
+                sweptFrom = own || sweptFrom != 0 ? sweptFrom : price(order);
                 wanted -= own ? 0 : open(order);
                 if (wanted <= 0) {
                     return Outcome.FILLED;
@@ -121,6 +167,10 @@ final class Book {
         orders.set(order, LAST_SEND, origin.lastSend);
         orders.set(order, SENT_TICK, origin.sentTick);
         orders.set(order, EXPIRES_AT, origin.expiresAt);
+        orders.set(order, ARRIVAL, ++arrivals);
+        if (byAccount != null) {
+            byAccount.put(place(order), order);
+        }
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
         if (level < 0) {
@@ -134,6 +184,9 @@ final class Book {
     }
 
     void remove(int order) {
+        if (byAccount != null) {
+            byAccount.remove(place(order));
+        }
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
         int next = next(order);
@@ -233,6 +286,10 @@ final class Book {
         levels.ranks[level] = rank(order);
         levels.oldest[level] = order;
         join(order, order);
+    }
+
+    private Place place(int order) {
+        return new Place(account(order), side(order), rank(order), orders.get(order, ARRIVAL));
     }
 
     private Levels levelsOf(int order) {

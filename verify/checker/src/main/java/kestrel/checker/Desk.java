@@ -14,6 +14,7 @@ final class Desk {
     final Pair pair;
     final Rules rules;
     final Pulls pulls;
+    final Phases phases;
     long requestsRun;
 
     private final boolean listed;
@@ -23,7 +24,10 @@ final class Desk {
     private final Requests inFlight = new Requests();
     private final Long2ObjectHashMap<Request> waiting = new Long2ObjectHashMap<>();
 
-    /** By {@code pair_seq}, the takers whose last event has yet to come. Only that tells where one in pieces stopped. */
+    /**
+     * By {@code pair_seq}, the takers whose last event has yet to come: only that tells where one in pieces stopped. An
+     * uncross waits here for a first fill, which tells its time.
+     */
     private final Long2ObjectHashMap<Request> taking = new Long2ObjectHashMap<>();
 
     private long nextPairSeq = 1;
@@ -36,7 +40,8 @@ final class Desk {
         reports = new Reports(pair, workspace);
         options = new Options(pair, workspace);
         pulls = new Pulls(pair, workspace);
-        rules = new Rules(pair, workspace, reports, pulls);
+        phases = new Phases(pair, workspace);
+        rules = new Rules(pair, workspace, reports, pulls, phases);
     }
 
     void sent(Request request) {
@@ -120,6 +125,21 @@ final class Desk {
         sequence(removal);
     }
 
+    /** The step runs in its turn like a request. {@code micros} is when it was heard, or zero. */
+    void phaseChanged(long pairSeq, PhaseStep step, long micros) {
+        if (phases.isNew(pairSeq, step)) {
+            Request change = new Request();
+            change.action = Action.PHASE;
+            change.step = step;
+            change.pairSeq = pairSeq;
+            change.resultMicros = micros;
+            change.venueMicros = step.venueMicros();
+            if (step.volume() == 0 || taking.putIfAbsent(pairSeq, change) != null) {
+                sequence(change);
+            }
+        }
+    }
+
     void reported(Event event) {
         if (event.kind == Event.Kind.DONE && event.pairSeq == 0) {
             pulls.done(event);
@@ -147,6 +167,7 @@ final class Desk {
         request.pairSeq = event.pairSeq;
         request.resultTick = workspace.now();
         request.resultMicros = event.micros;
+        request.venueMicros = event.venueMicros;
         request.expiredAtOnce = event.kind == Event.Kind.DONE && event.outcome == Outcome.EXPIRED;
         if (request.action.amends()) {
             request.outcome = event.outcome;
@@ -160,6 +181,11 @@ final class Desk {
     }
 
     private @Nullable Request takerEndedBy(Event event) {
+        Request uncross = phases.everChanged() ? taking.get(event.pairSeq) : null;
+        if (uncross != null && uncross.step != null) {
+            uncross.venueMicros = event.venueMicros;
+            return taking.remove(event.pairSeq);
+        }
         boolean last = event.kind == Event.Kind.DONE || event.kind == Event.Kind.RESTING;
         Request taker = last ? taking.get(event.pairSeq) : null;
         return taker != null && taker.account == event.account && taker.id == event.id
@@ -176,6 +202,7 @@ final class Desk {
         inFlight.all().forEach(this::abandon);
         pulls.all().forEach(this::abandon);
         rules.finish();
+        phases.finish();
         reports.finish();
     }
 
@@ -201,6 +228,8 @@ final class Desk {
             if (!options.hasCopy(request)) {
                 workspace.ask(Header.ID_IN_USE, request, 0, 0);
             }
+        } else if (reason == Rejection.AUCTION) {
+            phases.rejectedForAuction(request);
         } else if (request.action == Action.CANCEL) {
             if (listed && request.account > 0 && request.id > 0 && request.target > 0) {
                 violation(Promise.CANCEL_NOT_REJECTED, request + " was rejected");
@@ -316,6 +345,10 @@ final class Desk {
     }
 
     private void run(Request request) {
+        if (request.step != null) {
+            rules.change(request, request.step);
+            return;
+        }
         options.ran(request);
         if (request.overtakenBy != 0) {
             violation(Promise.CANCEL_ORDER, request + " was overtaken by request " + request.overtakenBy);

@@ -27,10 +27,17 @@ final class Event {
     /** When a {@code done} was reported, in microseconds, if that is known. */
     long micros;
 
+    /** The time that the venue gave a reported event, or that an expected fill of an uncross must bear. Otherwise zero. */
+    long venueMicros;
+
     /** When it was reported or, for an expected event, when the request that caused it was sent. */
     long tick;
-    /** Whether this expected maker fill takes the last of its order. */
+    /** Whether this expected fill is of an order on the book, whose money moves with no request of its own. */
+    boolean passive;
+    /** Whether a passive fill takes the last of its order. */
     boolean closes;
+    /** What a passive fill frees of its order's lock, beyond what it pays. */
+    long saved;
     /** The next event of the account's circular queue. */
     Event next = this;
 
@@ -41,7 +48,7 @@ final class Event {
         this.pairSeq = pairSeq;
         this.tick = tick;
         outcome = Outcome.FILLED;
-        closes = false;
+        passive = false;
         return terms(Side.BUY, 0, 0).trade(0, 0);
     }
 

@@ -8,8 +8,8 @@ import java.math.BigInteger;
  * @param minValue in units of the quote asset
  * @param maxQuantity in lots
  */
-public record Guards(int collarBps, long minValue, long maxQuantity) {
-    public static final Guards NONE = new Guards(0, 0, 0);
+public record Guards(int collarBps, long minValue, long maxQuantity, Breaker breaker) {
+    public static final Guards NONE = new Guards(0, 0, 0, Breaker.NONE);
 
     /** Whether an order on this side may not trade or rest at the price. {@code last} is zero before the first trade. */
     boolean isOutsideCollar(Side side, long price, long last) {

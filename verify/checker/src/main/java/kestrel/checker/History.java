@@ -42,6 +42,18 @@ public interface History {
      */
     void clockReads(long epochMicros);
 
+    /** Gives the time that the venue put on the reports and phases that follow. A pair with a breaker needs it for each. */
+    void venueTimeIs(long epochMicros);
+
+    /**
+     * The operator asks for what may cause this step once: {@code UNCROSS} for opening the pair, and {@code SUSPENDED} for
+     * halting it. {@code reference} is 0 for all but {@code REFERENCE}.
+     */
+    void operatorAsked(int pair, Phase phase, long reference);
+
+    /** Any number of clients may record the same step. Fields that it lacks are 0. */
+    void phaseChanged(int pair, long pairSeq, Phase phase, long price, long volume, long endsAtMicros);
+
     /** From now on a timer may cancel the account's orders in the pair. Record it before the timer is set. */
     void timerStarted(long account, int pair);
 

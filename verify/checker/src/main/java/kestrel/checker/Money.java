@@ -31,12 +31,15 @@ public final class Money {
 
     /** The worst price that a market order takes when the best that it meets is {@code best}. */
     static long bandLimit(Pair pair, Side side, long best) {
-        long whole = product(best / BPS, pair.marketBandBps());
-        long width = whole + best % BPS * pair.marketBandBps() / BPS;
-        if (whole == OVERFLOW || width < 0) {
-            width = Long.MAX_VALUE;
-        }
+        long width = share(best, pair.marketBandBps());
         return side == Side.BUY ? best + Math.min(width, Long.MAX_VALUE - best) : best - width;
+    }
+
+    /** Rounded down, and at most the largest number. */
+    static long share(long price, int bps) {
+        long whole = product(price / BPS, bps);
+        long share = whole + price % BPS * bps / BPS;
+        return whole == OVERFLOW || share < 0 ? Long.MAX_VALUE : share;
     }
 
     private static long product(long left, long right) {

@@ -13,5 +13,7 @@ public enum Outcome {
     SHORT_LOCK,
     PRICE_COLLAR,
     BELOW_MIN_VALUE,
-    WORK_LIMIT
+    WORK_LIMIT,
+    BREAKER,
+    AUCTION
 }

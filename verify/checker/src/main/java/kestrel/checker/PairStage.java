@@ -15,6 +15,7 @@ final class PairStage implements Sink {
     private static final Side[] SIDES = Side.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final Phase[] PHASES = Phase.values();
     private static final Removal[] REMOVALS = Removal.values();
     private static final Rejection[] REJECTIONS = Rejection.values();
 
@@ -55,12 +56,13 @@ final class PairStage implements Sink {
         switch (Header.kind(header)) {
             case Header.SENT -> desk(Header.pair(header)).sent(request(words, at));
             case Header.REFUSED -> {
-                if (Header.firstCode(header) == Header.STOPS_TIMER) {
-                    desk(Header.pair(header)).pulls.timerStopped(account);
-                } else if (Header.firstCode(header) == Header.LAPSES_TIMER) {
-                    desk(Header.pair(header)).timerLapsed(account);
-                } else {
-                    desk(Header.pair(header)).turnedDown(account, id, null, 0);
+                Desk desk = desk(Header.pair(header));
+                switch (Header.firstCode(header)) {
+                    case Header.STOPS_TIMER -> desk.pulls.timerStopped(account);
+                    case Header.LAPSES_TIMER -> desk.timerLapsed(account);
+                    case Header.ASKS_FOR_PHASE -> desk.phases.operatorAsked(PHASES[Header.secondCode(header)], id);
+                    case Header.CHANGES_PHASE -> desk.phaseChanged(id, step(words, at), words[at + 8]);
+                    default -> desk.turnedDown(account, id, null, 0);
                 }
             }
             case Header.REJECTED ->
@@ -120,22 +122,29 @@ final class PairStage implements Sink {
         return request;
     }
 
+    private static PhaseStep step(long[] words, int at) {
+        return new PhaseStep(PHASES[Header.secondCode(words[at])], words[at + 4], words[at + 5], words[at + 6], words[at + 7]);
+    }
+
     private Event event(long[] words, int at) {
         long header = words[at];
         Event event = workspace.events.take();
         event.reset(Event.Kind.DONE, words[at + Header.ACCOUNT], words[at + 3], words[at + 4], workspace.now());
         if (Header.kind(header) == Header.DONE) {
             event.outcome = OUTCOMES[Header.firstCode(header)];
-            event.micros = Header.optional(words, at, 5);
+            event.micros = words[at + 5];
+            event.venueMicros = Header.optional(words, at, 6);
             return event;
         }
         event.terms(SIDES[Header.firstCode(header)], words[at + 5], words[at + 6]);
         if (Header.kind(header) == Header.RESTING) {
             event.kind = Event.Kind.RESTING;
+            event.venueMicros = words[at + 7];
             return event;
         }
         boolean maker = Header.secondCode(header) == Liquidity.MAKER.ordinal();
         event.kind = maker ? Event.Kind.MAKER_FILL : Event.Kind.TAKER_FILL;
+        event.venueMicros = words[at + 9];
         return event.trade(words[at + 7], words[at + 8]);
     }
 

@@ -10,6 +10,8 @@ public enum Promise {
     TRADE_SEQUENCE,
     REPORTS_IN_ORDER,
     TRADING_RULES,
+    AUCTIONS,
+    BREAKER,
     FEES,
     LOCKS,
     CANCEL_ORDER,

@@ -9,5 +9,6 @@ public enum Rejection {
     /** Below the pair's smallest value, or above its largest quantity. */
     SIZE,
     OVERTAKEN,
+    AUCTION,
     OTHER
 }

@@ -26,7 +26,7 @@ final class Reports {
 
     void expected(Event event) {
         event.reported = false;
-        if (event.kind == Event.Kind.MAKER_FILL) {
+        if (event.passive) {
             workspace.hold(event.tick);
         }
         offer(event);
@@ -122,7 +122,10 @@ final class Reports {
                     pair.id(),
                     "reported " + reported + " where the rules give " + expected);
         }
-        if (expected.kind == Event.Kind.MAKER_FILL && reported.tick < expected.tick) {
+        if (expected.passive && expected.venueMicros != 0 && reported.venueMicros != expected.venueMicros) {
+            workspace.violation(Promise.AUCTIONS, pair.id(), reported + " has another time than its uncross's first fill");
+        }
+        if (expected.passive && reported.tick < expected.tick) {
             workspace.violation(Promise.NO_EFFECT, pair.id(), reported + " came before its taker's request was sent");
         }
         retire(expected, reported.tick);
@@ -149,10 +152,11 @@ final class Reports {
     }
 
     private void retire(Event expected, long toldTick) {
-        if (expected.kind == Event.Kind.MAKER_FILL) {
+        if (expected.passive) {
             Effect effect = workspace.effect.reset(expected.account, expected.tick, toldTick, toldTick);
             effect.on(pair, expected.pairSeq, expected.side);
             effect.trade(pair, expected.price, expected.quantity, expected.fee);
+            effect.released = expected.saved;
             effect.closedId = expected.closes ? expected.id : 0;
             workspace.emit(effect);
             workspace.release(expected.tick);

@@ -31,6 +31,13 @@ final class Request {
 
     long resultMicros;
 
+    /** The time that the venue gave its first event, or zero. */
+    long venueMicros;
+
+    /** Of a {@link Action#PHASE}. */
+    @Nullable
+    PhaseStep step;
+
     /** Whether an order's first event ended it as expired. */
     boolean expiredAtOnce;
 
@@ -64,6 +71,7 @@ final class Request {
             case REPLACE -> "replace of " + target + " by " + quantity + " at " + price;
             case MASS_CANCEL, TIMER -> action.toString();
             case REMOVAL -> "removal of " + target + " for " + cause;
+            case PHASE -> String.valueOf(step);
             case MARKET -> "MARKET " + side + " " + quantity;
             default -> action + " " + side + " " + quantity + " at " + price;
         };

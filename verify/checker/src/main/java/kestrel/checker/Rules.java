@@ -4,6 +4,8 @@ import kestrel.checker.accounts.Effect;
 
 /** The trading rules for one pair: runs an accepted request, and says what must be reported and moved. */
 final class Rules {
+    private static final long NO_FILL = -1;
+
     final Book book = new Book();
     final TradeDigest trades = new TradeDigest();
     long baseFees;
@@ -13,6 +15,8 @@ final class Rules {
     private final Workspace workspace;
     private final Reports reports;
     private final Pulls pulls;
+    private final Phases phases;
+    private final RecentTrades recent;
 
     /** Of the order being matched. */
     private final Book.Origin origin = new Book.Origin();
@@ -21,14 +25,26 @@ final class Rules {
 
     private long lastPrice;
 
-    Rules(Pair pair, Workspace workspace, Reports reports, Pulls pulls) {
+    Rules(Pair pair, Workspace workspace, Reports reports, Pulls pulls, Phases phases) {
+        this.phases = phases;
+        recent = phases.recent;
         this.pulls = pulls;
         this.pair = pair;
         this.workspace = workspace;
         this.reports = reports;
     }
 
+    void change(Request change, PhaseStep step) {
+        if (step.phase() == Phase.UNCROSS) {
+            uncross(change, step);
+        } else if (step.phase() == Phase.REFERENCE) {
+            recent.refer(step.price());
+        }
+        phases.take(change.pairSeq, step);
+    }
+
     void run(Request request) {
+        phases.before(request);
         if (request.action == Action.REMOVAL) {
             remove(request);
             reports.ranUpTo(request.account, request.pairSeq);
@@ -53,6 +69,7 @@ final class Rules {
             place(request);
         }
         workspace.emit(effect);
+        phases.after(request);
         reports.ranUpTo(request.account, request.pairSeq);
     }
 
@@ -210,7 +227,7 @@ final class Rules {
             return cancel(request, order, held);
         }
         long needed = Money.lock(pair, side, request.price, open);
-        boolean crosses = book.postOnly(order) && crosses(side, request.price);
+        boolean crosses = book.postOnly(order) && !phases.collects() && crosses(side, request.price);
         // Either reason is accepted when both hold.
         if (needed - held > effect.locked && !(crosses && request.outcome == Outcome.WOULD_CROSS)) {
             return Outcome.SHORT_LOCK;
@@ -241,6 +258,10 @@ final class Rules {
         Side side = effect.side;
         long limit = request.price;
         long lastBefore = lastPrice;
+        Work work = new Work();
+        if (phases.collects()) {
+            return action.mayRest() ? join(request, id, action, quantity, quantity, held, work) : end(request, id, held, Outcome.AUCTION);
+        }
         if (action == Action.MARKET && book.bestFor(side) != Table.NONE) {
             long best = book.price(book.bestFor(side));
             long paidFor = side == Side.BUY ? held / pair.quotePerTickLot() / best : quantity;
@@ -260,12 +281,12 @@ final class Rules {
                     furthest,
                     quantity,
                     origin.selfTrade == SelfTrade.CANCEL_MAKER,
-                    pieceOf(request));
+                    pieceOf(request),
+ (price, sweptFrom) -> recent.allow(price, sweptFrom, request.venueMicros));
             if (outcome != Outcome.FILLED) {
                 return end(request, id, held, outcome);
             }
         }
-        Work work = new Work();
         long open = quantity;
         while (open > 0 && crosses(side, limit)) {
             int maker = book.bestFor(side);
@@ -290,25 +311,65 @@ final class Rules {
                 return end(request, id, held, Outcome.WORK_LIMIT);
             }
             if (book.account(maker) != request.account) {
+                long micros = timeOfNextFill(request);
+                if (micros == NO_FILL) {
+                    phases.trip(book.price(maker));
+                    return action.mayRest() ? join(request, id, action, quantity, open, held, work) : end(request, id, held, Outcome.BREAKER);
+                }
+                if (!recent.allow(book.price(maker), 0, micros)) {
+                    violation(Promise.BREAKER, request, "traded at " + book.price(maker) + ", beyond the breaker");
+                }
+                traded(book.price(maker), micros);
                 trade(request, id, maker, lots);
                 open -= lots;
                 continue;
             }
-            if (origin.selfTrade != SelfTrade.CANCEL_TAKER) {
-                Effect release = workspace.effect.reset(
-                        request.account, request.sentTick, request.acceptedTick, request.resultTick);
-                takeOff(request, maker, release, Outcome.SELF_TRADE);
-            }
-            if (origin.selfTrade != SelfTrade.CANCEL_MAKER) {
+            if (!passesOwn(request, maker)) {
                 return end(request, id, held, Outcome.SELF_TRADE);
             }
         }
-        if (open == 0 || (action != Action.GTC && action != Action.POST_ONLY)) {
+        if (open == 0 || !action.mayRest()) {
             return end(request, id, held, open == 0 ? Outcome.FILLED : Outcome.EXPIRED);
         }
         if (pair.guards().isOutsideCollar(side, limit, lastBefore)) {
             return end(request, id, held, Outcome.PRICE_COLLAR);
         }
+        return rest(request, id, action, quantity, open, held);
+    }
+
+    /** Joins an auction, where the order meets only its account's own. */
+    private int join(Request request, long id, Action action, long quantity, long open, long held, Work work) {
+        // An order may wait for later pieces to join, even if it meets nothing.
+        if (endsByExpiry(request, id, origin.expiresAt, Outcome.EXPIRED)) {
+            return end(request, id, held, Outcome.EXPIRED);
+        }
+        for (int own = book.bestOwnFor(request.account, effect.side);
+                own != Table.NONE && Book.within(effect.side, request.price, book.price(own));
+                own = book.bestOwnFor(request.account, effect.side)) {
+            meet(request, own);
+            if (!work.allows(true) || endsByExpiry(request, id, book.expiresAt(own), Outcome.WORK_LIMIT)) {
+                return end(request, id, held, Outcome.WORK_LIMIT);
+            }
+            if (!passesOwn(request, own)) {
+                return end(request, id, held, Outcome.SELF_TRADE);
+            }
+        }
+        return rest(request, id, action, quantity, open, held);
+    }
+
+    /** Applies the self-trade rule to a resting order, and returns whether the taker goes on. */
+    private boolean passesOwn(Request request, int own) {
+        if (origin.selfTrade != SelfTrade.CANCEL_TAKER) {
+            Effect release = workspace.effect.reset(
+                    request.account, request.sentTick, request.acceptedTick, request.resultTick);
+            takeOff(request, own, release, Outcome.SELF_TRADE);
+        }
+        return origin.selfTrade == SelfTrade.CANCEL_MAKER;
+    }
+
+    private int rest(Request request, long id, Action action, long quantity, long open, long held) {
+        Side side = effect.side;
+        long limit = request.price;
         effect.released = held - effect.paid - Money.lock(pair, side, limit, open);
         resting(request, id, open);
         int order = book.add(request.account, id, side, action == Action.POST_ONLY, limit, open, origin);
@@ -347,28 +408,82 @@ final class Rules {
 
     private void trade(Request request, long takerId, int maker, long lots) {
         long price = book.price(maker);
-        lastPrice = price;
-        long makerAccount = book.account(maker);
-        long makerId = book.id(maker);
-        Side makerSide = book.side(maker);
-        long makerFee = Money.fee(Money.received(pair, makerSide, price, lots), pair.makerFeeBps());
-        long takerFee = Money.fee(Money.received(pair, effect.side, price, lots), pair.takerFeeBps());
-        baseFees += makerSide == Side.BUY ? makerFee : takerFee;
-        quoteFees += makerSide == Side.BUY ? takerFee : makerFee;
-        trades.add(makerAccount, makerId, request.account, takerId, price, lots, makerFee, takerFee);
+        long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
+        long takerFee = fee(effect.side, price, lots, pair.takerFeeBps());
+        trades.add(book.account(maker), book.id(maker), request.account, takerId, price, lots, makerFee, takerFee);
         effect.trade(pair, price, lots, takerFee);
-
-        boolean closes = lots == book.open(maker);
-        Event makerFill = event(Event.Kind.MAKER_FILL, request, makerAccount, makerId);
-        makerFill.closes = closes;
-        reports.expected(makerFill.terms(makerSide, price, lots).trade(trades.count(), makerFee));
         Event takerFill = event(Event.Kind.TAKER_FILL, request, request.account, takerId);
         reports.expected(takerFill.terms(effect.side, price, lots).trade(trades.count(), takerFee));
+        fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee);
+    }
+
+    private void uncross(Request change, PhaseStep told) {
+        Clearing clearing = Clearing.of(book, recent.reference());
+        if (!clearing.equals(new Clearing(told.price(), told.volume()))) {
+            violation(Promise.AUCTIONS, change, "where the rules give " + clearing);
+        }
+        book.endAuction();
+        recent.startAfresh();
+        change.sentTick = phases.earliestUncrossTick();
+        // Expiry is judged by the venue's time, but only where its clocks are true.
+        change.sentMicros = change.resultMicros == 0 ? 0 : change.venueMicros;
+        long price = clearing.price();
+        for (long left = clearing.volume(); left > 0; ) {
+            int bid = book.bestFor(Side.SELL);
+            int ask = book.bestFor(Side.BUY);
+            int maker = book.isEarlier(bid, ask) ? bid : ask;
+            int taker = maker == bid ? ask : bid;
+            meet(change, maker);
+            meet(change, taker);
+            long lots = Math.min(book.open(bid), book.open(ask));
+            long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
+            long takerFee = fee(book.side(taker), price, lots, pair.makerFeeBps());
+            trades.add(book.account(maker), book.id(maker), book.account(taker), book.id(taker), price, lots, makerFee, takerFee);
+            traded(price, change.venueMicros);
+            fillResting(change, taker, Event.Kind.TAKER_FILL, price, lots, takerFee);
+            fillResting(change, maker, Event.Kind.MAKER_FILL, price, lots, makerFee);
+            left -= lots;
+        }
+    }
+
+    /** Each piece has a time of its own, so the order's next report says when the breaker was asked. */
+    private long timeOfNextFill(Request request) {
+        Event next = pair.guards().breaker().bps() == 0 ? null : reports.nextReported(request.account);
+        if (next == null) {
+            return request.venueMicros;
+        }
+        return next.kind == Event.Kind.TAKER_FILL && next.pairSeq == request.pairSeq ? next.venueMicros : NO_FILL;
+    }
+
+    private void traded(long price, long venueMicros) {
+        lastPrice = price;
+        phases.traded(price, venueMicros);
+    }
+
+    /** Collects one side's fee. */
+    private long fee(Side side, long price, long lots, int bps) {
+        long fee = Money.fee(Money.received(pair, side, price, lots), bps);
+        baseFees += side == Side.BUY ? fee : 0;
+        quoteFees += side == Side.BUY ? 0 : fee;
+        return fee;
+    }
+
+    private void fillResting(Request cause, int order, Event.Kind kind, long price, long lots, long fee) {
+        long account = book.account(order);
+        long id = book.id(order);
+        Side side = book.side(order);
+        boolean closes = lots == book.open(order);
+        Event fill = event(kind, cause, account, id);
+        fill.passive = true;
+        fill.closes = closes;
+        fill.venueMicros = cause.step == null ? 0 : cause.venueMicros;
+        fill.saved = Money.lock(pair, side, book.price(order), lots) - Money.lock(pair, side, price, lots);
+        reports.expected(fill.terms(side, price, lots).trade(trades.count(), fee));
         if (closes) {
-            leave(maker);
-            done(request, makerAccount, makerId, Outcome.FILLED);
+            leave(order);
+            done(cause, account, id, Outcome.FILLED);
         } else {
-            book.resize(maker, book.total(maker), book.open(maker) - lots);
+            book.resize(order, book.total(order), book.open(order) - lots);
         }
     }
 

@@ -13,7 +13,7 @@ final class Script {
             new Pair(0, 1, 0, 100, 10, 10, 25, 1000),
             new Pair(1, 2, 0, 7, 3, 0, 30, 200),
             new Pair(2, 2, 1, 7, 5, 5, 5, 0),
-            new Pair(3, 1, 2, 9, 1, 0, 5, 1000, new Guards(200, 150, 7)));
+            new Pair(3, 1, 2, 9, 1, 0, 5, 1000, new Guards(200, 150, 7, Breaker.NONE)));
 
     private static final List<String> LISTINGS = List.of("balance", "order", "trade");
 

@@ -194,6 +194,7 @@ final class Clerk {
     }
 
     private void require(Operation operation, Consumer<Venue> then) {
+        evidence.operating(operation);
         send(
                 random.nextLong(),
                 operation,

@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import kestrel.protocol.client.Notice;
+import kestrel.protocol.operate.Operation;
 import java.util.List;
 import java.util.stream.Collectors;
 import kestrel.checker.Checker;
@@ -104,9 +106,28 @@ final class Evidence {
         fills += report.event == Event.FILL ? 1 : 0;
     }
 
+    void heard(Host client, Notice notice) {
+        if (tracesClients) {
+            world.note(client.name(), "< " + notice);
+        }
+        judge(notice);
+    }
+
     void judge(Report report) {
         if (complete) {
             witness.heard(report);
+        }
+    }
+
+    void judge(Notice notice) {
+        if (complete) {
+            witness.heard(notice);
+        }
+    }
+
+    void operating(Operation operation) {
+        if (complete) {
+            witness.operating(operation);
         }
     }
 

@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import java.util.Objects;
+import kestrel.protocol.client.Notice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,9 @@ final class Hindsight {
     /** For each shard, how far its log has stood in for reports. */
     private final Map<Integer, Long> filledTo = new HashMap<>();
 
+    /** Of the entry that is being replayed. */
+    private long entryMicros;
+
     Hindsight(Evidence evidence, LogAgreement logs, Accounts accounts) {
         this.evidence = evidence;
         this.logs = logs;
@@ -88,8 +93,21 @@ final class Hindsight {
         }
         for (LogAgreement.Seen entry : entries) {
             if (entry.micros() <= toMicros && entry.start() < toPosition) {
+                entryMicros = entry.micros();
                 replay(Decoder.of(entry.payload()));
                 filledTo.put(shard, entry.end());
+            }
+        }
+    }
+
+    /** An auction may have begun before any trader was there to hear of it. */
+    void recallPhases(int shard, long toPosition) {
+        for (LogAgreement.Seen entry : Objects.requireNonNullElse(logs.entriesFrom(ServiceNames.shard(shard), 0), List.<LogAgreement.Seen>of())) {
+            result.wrap(Decoder.of(entry.payload()));
+            while (entry.start() < toPosition && result.hasNext()) {
+                if (result.next() == LaneRecord.PHASE) {
+                    evidence.judge(new Notice.PhaseChanged(entry.micros(), result.phase()));
+                }
             }
         }
     }
@@ -165,7 +183,9 @@ final class Hindsight {
             if (kind == LaneRecord.TRADE) {
                 fill(request.account, request.order(), false);
                 fill(result.trade.makerAccount, result.trade.makerOrder, true);
-            } else if (kind == LaneRecord.PHASE || kind == LaneRecord.PROMPT) {
+            } else if (kind == LaneRecord.PHASE) {
+                evidence.judge(new Notice.PhaseChanged(entryMicros, result.phase()));
+            } else if (kind == LaneRecord.PROMPT) {
                 continue;
             } else if (kind != LaneRecord.REQUEST) {
                 restOrEnd(kind);
@@ -198,6 +218,7 @@ final class Hindsight {
         fill.tradeSeq = result.trade.tradeSeq;
         fill.maker = maker;
         fill.inUncross = result.trade.inUncross;
+        fill.timeMicros = fill.inUncross ? result.trade.uncrossMicros : entryMicros;
         fill.fee = maker ? result.trade.makerFee : result.trade.takerFee;
         judgeIfOwn(fill);
     }
@@ -224,6 +245,7 @@ final class Hindsight {
         Report report = new Report().start(event, account, order, result.request.pair);
         report.pairSeq = result.pairSeq;
         report.side = side;
+        report.timeMicros = entryMicros;
         return report;
     }
 

@@ -117,10 +117,6 @@ public final class Run {
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls.auctions());
         usesControls = controls.used();
-        if (controls.auctions()) {
-            // The checker has no rules for auctions, so fills and money are held against the ledger alone.
-            evidence.missedReports();
-        }
     }
 
     /** With zero machines, the seed picks a small number. */

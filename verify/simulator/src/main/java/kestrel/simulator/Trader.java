@@ -1,5 +1,8 @@
 package kestrel.simulator;
 
+import java.util.Set;
+import java.util.HashSet;
+import kestrel.protocol.client.Notice;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,7 @@ final class Trader {
     private final RequestMix mix;
     private final Duration requestGap;
     private final int pairs;
+    private final boolean meetsAuctions;
     private final RandomGenerator controlRandom;
     private final @Nullable ControlMix controlMix;
     private final Statements statements = new Statements();
@@ -66,6 +70,9 @@ final class Trader {
 
     /** By shard, where a cursor that has expired was, until a new one has a place there. */
     private final Map<Integer, Long> expiredAt = new TreeMap<>();
+
+    /** The shards in which its cursor has had a place. */
+    private final Set<Integer> followed = new HashSet<>();
 
     Trader(
             World world,
@@ -88,6 +95,7 @@ final class Trader {
         hindsight = new Hindsight(evidence, cluster.logs, accounts);
         mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls.used());
         pairs = scenario.pairs();
+        meetsAuctions = controls.auctions();
         controlRandom = controls.random().split();
         controlMix = controls.used() ? new ControlMix(controlRandom, mix) : null;
         guarded = controls.used() && controlRandom.nextInt(3) == 0 ? firstAccount : 0;
@@ -263,6 +271,14 @@ final class Trader {
             }
         }
 
+        @Override
+        public void onNotice(Notice notice) {
+            if (notice instanceof Notice.PhaseChanged) {
+                evidence.clockReads(platform.wallMicros());
+                evidence.heard(host, notice);
+            }
+        }
+
         /** A client that stays away for longer than the logs are kept gets only its fills. */
         @Override
         public boolean onGap(Gap gap) {
@@ -293,6 +309,12 @@ final class Trader {
 
         @Override
         public void onCursor(ReportCursor cursor) {
+            for (int shard = 0; meetsAuctions && shard < cursor.shards(); shard++) {
+                if (cursor.position(shard) != ReportCursor.UNSET && followed.add(shard)) {
+                    cluster.readLogs();
+                    hindsight.recallPhases(shard, cursor.position(shard));
+                }
+            }
             for (int shard : List.copyOf(expiredAt.keySet())) {
                 if (cursor.position(shard) != ReportCursor.UNSET) {
                     fillIn(

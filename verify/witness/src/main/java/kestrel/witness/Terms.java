@@ -1,5 +1,9 @@
 package kestrel.witness;
 
+import kestrel.checker.Breaker;
+import kestrel.checker.Phase;
+import kestrel.protocol.PairState;
+import kestrel.protocol.PhaseChange;
 import java.util.List;
 import kestrel.checker.Guards;
 import kestrel.checker.Outcome;
@@ -30,8 +34,32 @@ public final class Terms {
                         new Guards(
                                 pair.protection().collarBps(),
                                 pair.protection().minValueUnits(),
-                                pair.protection().maxLots())))
+                                pair.protection().maxLots(), of(pair.protection().breaker()))))
                 .toList();
+    }
+
+    private static Breaker of(kestrel.protocol.Breaker breaker) {
+        return new Breaker(breaker.bps(), breaker.windowMillis() * 1000L, breaker.pauseMillis() * 1000L);
+    }
+
+    static Phase of(PhaseChange.Kind kind) {
+        return switch (kind) {
+            case UNCROSS -> Phase.UNCROSS;
+            case AUCTION -> Phase.AUCTION;
+            case BREAKER -> Phase.BREAKER;
+            case SUSPENDED -> Phase.SUSPENDED;
+            case REFERENCE -> Phase.REFERENCE;
+        };
+    }
+
+    /** The step that a move to this state may cause. */
+    static Phase of(PairState state) {
+        return switch (state) {
+            case OPEN, POST_ONLY -> Phase.UNCROSS;
+            case AUCTION -> Phase.AUCTION;
+            case CANCEL_ONLY, HALTED -> Phase.SUSPENDED;
+            case OTHER -> throw new IllegalArgumentException("a state of a later release");
+        };
     }
 
     static Side of(kestrel.protocol.Side side) {
@@ -64,7 +92,8 @@ public final class Terms {
             case SHORT_LOCK -> Outcome.SHORT_LOCK;
             case PRICE_COLLAR -> Outcome.PRICE_COLLAR;
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
-            case BREAKER, AUCTION -> throw new IllegalArgumentException("the checker has no rule for " + outcome);
+            case BREAKER -> Outcome.BREAKER;
+            case AUCTION -> Outcome.AUCTION;
             case OTHER -> throw new IllegalArgumentException("an outcome of a later release");
         };
     }
@@ -95,6 +124,7 @@ public final class Terms {
             case REPEATED -> Rejection.REPEATED;
             case OVERTAKEN -> Rejection.OVERTAKEN;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> Rejection.SIZE;
+            case PAIR_AUCTION -> Rejection.AUCTION;
             default -> Rejection.OTHER;
         };
     }

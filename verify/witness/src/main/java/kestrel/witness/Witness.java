@@ -2,6 +2,13 @@ package kestrel.witness;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.checker.Phase;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.client.Notice;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
+import kestrel.protocol.operate.WithReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +95,28 @@ public final class Witness {
         }
     }
 
+    /** Call it once for each operation, before it is first sent. */
+    public void operating(Operation operation) {
+        switch (operation) {
+            case SetPairState move -> history.operatorAsked(move.pair(), Terms.of(move.state()), 0);
+            case SetReference reference -> history.operatorAsked(reference.pair(), Phase.REFERENCE, reference.ticks());
+            case WithReference(SetPairState move, long ticks) -> {
+                operating(new SetReference(move.pair(), ticks));
+                operating(move);
+            }
+            default -> {}
+        }
+    }
+
+    public void heard(Notice notice) {
+        if (notice instanceof Notice.PhaseChanged(long timeMicros, PhaseChange change)) {
+            history.venueTimeIs(timeMicros);
+            history.phaseChanged(change.pair(), change.pairSeq(), Terms.of(change.kind()), change.price(), change.volume(), change.endsAtMicros());
+        }
+    }
+
     public void heard(Report report) {
+        history.venueTimeIs(report.timeMicros);
         if (report.pair == Request.ALL_PAIRS && report.request != null && report.request.action == Action.MASS_CANCEL) {
             forAllPairs(pair -> heard(report, pair));
         } else if (report.removal != null) {

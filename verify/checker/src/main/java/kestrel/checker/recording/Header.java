@@ -31,6 +31,11 @@ public final class Header {
     /** Or it says that one must have fired. */
     public static final int LAPSES_TIMER = 2;
 
+    /** Or it is no refusal, but what an operator asks for, or a change of phase. The second code is the phase. */
+    public static final int ASKS_FOR_PHASE = 3;
+
+    public static final int CHANGES_PHASE = 4;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

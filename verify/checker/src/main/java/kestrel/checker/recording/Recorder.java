@@ -1,5 +1,6 @@
 package kestrel.checker.recording;
 
+import kestrel.checker.Phase;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.checker.Action;
@@ -27,6 +28,7 @@ public final class Recorder implements History {
     private boolean hasOptions;
     private final long[] options = new long[4];
     private long clockMicros;
+    private long venueMicros;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
         this.stages = stages;
@@ -97,6 +99,26 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void venueTimeIs(long epochMicros) {
+        venueMicros = epochMicros;
+    }
+
+    @Override
+    public void operatorAsked(int pair, Phase phase, long reference) {
+        put(0, reference, 0, 0);
+        send(pair, Header.of(Header.REFUSED, 4, pair, Header.ASKS_FOR_PHASE, phase.ordinal()));
+    }
+
+    @Override
+    public void phaseChanged(int pair, long pairSeq, Phase phase, long price, long volume, long endsAtMicros) {
+        put(0, pairSeq, price, volume);
+        words[6] = endsAtMicros;
+        words[7] = venueMicros;
+        words[8] = clockMicros;
+        send(pair, Header.of(Header.REFUSED, 9, pair, Header.CHANGES_PHASE, phase.ordinal()));
+    }
+
+    @Override
     public void timerStarted(long account, int pair) {
         sent(account, 0, pair, Action.TIMER, Side.BUY, 0, 0, 0);
     }
@@ -141,7 +163,8 @@ public final class Recorder implements History {
     public void resting(long account, long id, int pair, long pairSeq, Side side, long price, long quantity) {
         put(account, id, pairSeq, price);
         words[6] = quantity;
-        send(pair, Header.of(Header.RESTING, 7, pair, side.ordinal(), 0));
+        words[7] = venueMicros;
+        send(pair, Header.of(Header.RESTING, 8, pair, side.ordinal(), 0));
     }
 
     @Override
@@ -160,13 +183,15 @@ public final class Recorder implements History {
         words[6] = quantity;
         words[7] = tradeSeq;
         words[8] = fee;
-        send(pair, Header.of(Header.FILL, 9, pair, side.ordinal(), liquidity.ordinal()));
+        words[9] = venueMicros;
+        send(pair, Header.of(Header.FILL, 10, pair, side.ordinal(), liquidity.ordinal()));
     }
 
     @Override
     public void done(long account, long id, int pair, long pairSeq, Outcome outcome) {
         put(account, id, pairSeq, clockMicros);
-        send(pair, Header.of(Header.DONE, clockMicros == 0 ? 5 : 6, pair, outcome.ordinal(), 0));
+        words[6] = venueMicros;
+        send(pair, Header.of(Header.DONE, 7, pair, outcome.ordinal(), 0));
     }
 
     @Override

@@ -1,0 +1,12 @@
+package kestrel.checker;
+
+/** A step of a pair's book that is no client's request. It takes a {@code pair_seq}. */
+public enum Phase {
+    UNCROSS,
+    AUCTION,
+    BREAKER,
+    /** A halt puts the uncross off. */
+    SUSPENDED,
+    /** The operator gives a reference price, and the phase stays. */
+    REFERENCE
+}

@@ -1,5 +1,8 @@
 package kestrel.cli.options;
 
+import java.util.List;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Breaker;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.function.Function;
@@ -33,7 +36,7 @@ public final class RunOptions {
             names = "--workload",
             paramLabel = "W",
             description = "default, steady, one-pair, one-account, heavy-trading, many-connections, reads, quiet-pair,"
-                    + " sweeps, cancel-waves, last-unit, listing, listing-capped, crash or panic.")
+                    + " sweeps, cancel-waves, last-unit, listing, listing-capped, auction, crash or panic.")
     String workload = "default";
 
     @Option(
@@ -88,6 +91,13 @@ public final class RunOptions {
     @Option(names = "--ramp", description = "Raise the rate in ten steps during the first half of the warm-up.")
     boolean ramp;
 
+    /**
+     * Times pairs as a real venue lists them. It is off so that figures compare with those of earlier releases. Use it to
+     * see what the breaker costs (journal/judging-auctions.md).
+     */
+    @Option(names = "--breaker", description = "Give every pair the breaker that a real venue's new pairs have.")
+    boolean breaker;
+
     @Mixin
     public ShapeOptions shape = new ShapeOptions();
 
@@ -103,6 +113,9 @@ public final class RunOptions {
             settings.workload = Workload.parse(workload);
         } catch (IllegalArgumentException e) {
             throw new CommandException("--workload: " + e.getMessage(), e);
+        }
+        if (breaker && door != Door.BINARY) {
+            throw new CommandException("--breaker is checked only through the binary door");
         }
         settings.door = door;
         settings.rate = rate == null ? door.defaultRate() : rate;
@@ -126,10 +139,14 @@ public final class RunOptions {
 
     /** What a cluster of their own lists. */
     public Listing listing() {
-        return ListingFiles.standard(
+        Listing listing = ListingFiles.standard(
                 pairs > 0 ? pairs : ListingFiles.STANDARD_PAIRS,
                 shape.partitions,
                 ClusterPlan.checkShards(shape.shards));
+        for (Pair pair : breaker ? listing.pairs() : List.<Pair>of()) {
+            listing = listing.with(pair.withProtection(pair.protection().with(Breaker.DEFAULT)));
+        }
+        return listing;
     }
 
     /** Starts a cluster, and stops and deletes it however the run ends. */

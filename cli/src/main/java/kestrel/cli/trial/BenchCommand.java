@@ -1,5 +1,6 @@
 package kestrel.cli.trial;
 
+import kestrel.bench.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -39,6 +40,7 @@ public final class BenchCommand implements Runnable {
             "--relays",
             "--base-port",
             "--set",
+            "--breaker",
             "--keep");
 
     @Option(
@@ -115,6 +117,9 @@ public final class BenchCommand implements Runnable {
         if (filesFolder != null) {
             if (dir != null) {
                 throw new CommandException("--write-files uses no cluster, so it cannot go with --dir");
+            }
+            if (settings.workload == Workload.AUCTION) {
+                throw new CommandException("--write-files cannot hold an auction, which needs an operator");
             }
             new TrafficFiles(options.listing(), settings).write(filesFolder, time);
             return;

@@ -1,5 +1,6 @@
 package kestrel.bench;
 
+import kestrel.bench.workload.Workload;
 import java.time.Duration;
 import kestrel.cluster.Progress;
 
@@ -19,8 +20,14 @@ public final class Bench {
     }
 
     public static Summary run(Target target, Settings settings, Duration time) {
+        settings.guestPairs = settings.workload == Workload.AUCTION ? 1 : settings.guestPairs;
         try (Run run = new Run(target, settings)) {
             run.start();
+            if (settings.workload == Workload.AUCTION) {
+                try (Auctioneer auctioneer = new Auctioneer(run, target, settings.seed)) {
+                    auctioneer.hold(time);
+                }
+            }
             if (!settings.stages) {
                 run.measure(time);
                 return run.finish();

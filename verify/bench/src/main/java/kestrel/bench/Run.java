@@ -62,6 +62,9 @@ public final class Run implements AutoCloseable {
                     "the cluster lists only " + listing.pairs().size() + " pairs");
         }
         int pairs = settings.pairs > 0 ? settings.pairs : listing.pairs().size();
+        if (pairs <= settings.guestPairs) {
+            throw new CommandException("this run needs at least " + (settings.guestPairs + 1) + " pairs");
+        }
         population = new Population(listing, settings.accounts, pairs - settings.guestPairs);
         summary.figure("seed", settings.seed);
         origin = new Origin(listing.pairs().size());

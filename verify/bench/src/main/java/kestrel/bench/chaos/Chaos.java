@@ -1,5 +1,6 @@
 package kestrel.bench.chaos;
 
+import kestrel.bench.workload.Workload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,6 +54,9 @@ public final class Chaos {
 
     /** Adapts the traffic and the cluster's plan, except for the cluster settings that the plan already has. */
     public void arrange(Settings settings, Scale scale, ClusterPlan plan) {
+        if (settings.workload == Workload.AUCTION) {
+            throw new CommandException("--workload auction is only for bench");
+        }
         settings.readAfterFills = true;
         settings.cancelEverything = true;
         Map<Setting, Long> tuning = new HashMap<>(scenario.arrange(settings, scale));

@@ -1,5 +1,8 @@
 package kestrel.bench.load;
 
+import kestrel.client.ReportListener;
+import kestrel.protocol.client.Notice;
+import kestrel.protocol.operate.Operation;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +50,18 @@ public final class Guest implements AutoCloseable {
         }
     }
 
+    private final class Listener implements ReportListener {
+        @Override
+        public void onReport(Report report) {
+            Guest.this.onReport(report);
+        }
+
+        @Override
+        public void onNotice(Notice notice) {
+            origin.renumber(notice, witness::heard);
+        }
+    }
+
     private final Witness witness;
     private final Origin origin;
     private final LoopThread thread;
@@ -56,13 +71,15 @@ public final class Guest implements AutoCloseable {
     private long lastTag;
     private long lastId;
     private volatile long removed;
+    private volatile long reports;
+    private volatile long fills;
 
     public Guest(ClientOptions options, Witness witness, Origin origin) {
         this.witness = witness;
         this.origin = origin;
         CompletableFuture<Client> made = new CompletableFuture<>();
         thread = LoopThread.start("guest", EventLoop.Options.defaults(), loop -> {
-            made.complete(new Client(loop, options, this::onReport));
+            made.complete(new Client(loop, options, new Listener()));
             return nowNanos -> step(made.join(), nowNanos);
         });
         client = made.join();
@@ -99,6 +116,21 @@ public final class Guest implements AutoCloseable {
             return client.transfer(new TransferBatch("guest-" + UUID.randomUUID(), rows), _ -> {})
                     .thenAccept(result -> witness.transferred(token, rows, result));
         });
+    }
+
+    public CompletableFuture<?> operate(Operation operation) {
+        return call(_ -> {
+            witness.operating(operation);
+            return client.operate(operation);
+        });
+    }
+
+    public long reports() {
+        return reports;
+    }
+
+    public long fills() {
+        return fills;
     }
 
     /** How many of its orders the venue has taken off the books. */
@@ -148,6 +180,8 @@ public final class Guest implements AutoCloseable {
     private void onReport(Report report) {
         origin.renumber(report);
         witness.heard(report);
+        reports++;
+        fills += report.event == Event.FILL ? 1 : 0;
         removed += report.removal == null ? 0 : 1;
         boolean withoutResults = report.pairSeq == 0 && report.event != Event.ACCEPTED;
         Errand errand = report.own && (report.lastResult || withoutResults) ? open.get(report.tag) : null;

@@ -1,16 +1,19 @@
 package kestrel.bench.load;
 
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
-/** What the requests of some accounts went through: their refusals, and their longest wait for a result. */
+/** What the requests of some accounts and pairs went through: their refusals, and their longest wait for a result. */
 public final class Hardship {
     private final LongPredicate accounts;
+    private final IntPredicate pairs;
     private long refusals;
     private long firstRefusalNanos = Long.MAX_VALUE;
     private long lastRefusalNanos = Long.MIN_VALUE;
     private long longestWaitNanos;
 
-    Hardship(LongPredicate accounts) {
+    Hardship(LongPredicate accounts, IntPredicate pairs) {
+        this.pairs = pairs;
         this.accounts = accounts;
     }
 
@@ -28,16 +31,16 @@ public final class Hardship {
         return longestWaitNanos;
     }
 
-    void refused(long account, long nowNanos) {
-        if (accounts.test(account)) {
+    void refused(long account, int pair, long nowNanos) {
+        if (accounts.test(account) && pairs.test(pair)) {
             refusals++;
             firstRefusalNanos = Math.min(firstRefusalNanos, nowNanos);
             lastRefusalNanos = nowNanos;
         }
     }
 
-    void result(long account, long waitedNanos) {
-        if (waitedNanos > longestWaitNanos && accounts.test(account)) {
+    void result(long account, int pair, long waitedNanos) {
+        if (waitedNanos > longestWaitNanos && accounts.test(account) && pairs.test(pair)) {
             longestWaitNanos = waitedNanos;
         }
     }

@@ -1,5 +1,6 @@
 package kestrel.bench.load;
 
+import java.util.function.IntPredicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -145,13 +146,21 @@ public final class Load implements Generators {
 
     /** Has the senders note what these accounts' requests go through from now on. The supplier fetches that. */
     public Supplier<Hardship> follow(LongPredicate accounts) {
+        return follow(accounts, _ -> true);
+    }
+
+    public Supplier<Hardship> followPairs(IntPredicate pairs) {
+        return follow(_ -> true, pairs);
+    }
+
+    private Supplier<Hardship> follow(LongPredicate accounts, IntPredicate pairs) {
         List<Hardship> parts = new ArrayList<>();
         forEach(sender -> {
-            parts.add(new Hardship(accounts));
+            parts.add(new Hardship(accounts, pairs));
             sender.follow(parts.getLast());
         });
         return () -> {
-            Hardship all = new Hardship(accounts);
+            Hardship all = new Hardship(accounts, pairs);
             Iterator<Hardship> each = parts.iterator();
             forEach(_ -> all.add(each.next()));
             return all;

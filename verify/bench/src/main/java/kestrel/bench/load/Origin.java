@@ -1,5 +1,7 @@
 package kestrel.bench.load;
 
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.client.Notice;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import kestrel.client.Report;
@@ -51,6 +53,14 @@ public final class Origin {
     /** Notes an event from before the run. */
     synchronized void include(Report report) {
         pairSeqs[report.pair] = Math.max(pairSeqs[report.pair], report.pairSeq);
+    }
+
+    /** Passes a change of phase on with its number in the run, unless it came before. */
+    void renumber(Notice notice, Consumer<Notice> sink) {
+        if (notice instanceof Notice.PhaseChanged(long timeMicros, PhaseChange change) && change.pairSeq() > pairSeqs[change.pair()]) {
+            long pairSeq = change.pairSeq() - pairSeqs[change.pair()];
+            sink.accept(new Notice.PhaseChanged(timeMicros, new PhaseChange(change.pair(), pairSeq, change.kind(), change.price(), change.volume(), change.endsAtMicros())));
+        }
     }
 
     void renumber(Report report) {

@@ -1,5 +1,7 @@
 package kestrel.bench.load;
 
+import kestrel.client.ReportListener;
+import kestrel.protocol.client.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * hold it up. A refused request is sent again until its order is cancelled. Times are {@link System#nanoTime}, which
  * all senders share, and every method belongs to the sender's thread.
  */
-final class Sender implements Agent {
+final class Sender implements Agent, ReportListener {
     /** So that answers are read, and timed, also while the sender catches up. */
     private static final int MAX_PER_TURN = 256;
 
@@ -83,7 +85,7 @@ final class Sender implements Agent {
         stock = new Stock(traffic);
         this.origin = origin;
         meter = new Meter(pairs);
-        connections = new Connections(loop, plan, entrance, this::onReport);
+        connections = new Connections(loop, plan, entrance, this);
     }
 
     /** Until this is called, events only move the origin. */
@@ -267,7 +269,15 @@ final class Sender implements Agent {
         }
     }
 
-    private void onReport(Report report) {
+    @Override
+    public void onNotice(Notice notice) {
+        if (witness != null) {
+            origin.renumber(notice, witness::heard);
+        }
+    }
+
+    @Override
+    public void onReport(Report report) {
         // Reading the clock costs a good part of a report, and what follows a first result is not timed.
         boolean timed = report.firstResult || (report.event != Event.DONE && report.event != Event.RESTING);
         long nowNanos = timed ? System.nanoTime() : 0;
@@ -292,7 +302,7 @@ final class Sender implements Agent {
             case REFUSED -> {
                 meter.refused(flight, nowNanos);
                 for (int i = 0; i < hardships.size(); i++) {
-                    hardships.get(i).refused(report.account, nowNanos);
+                    hardships.get(i).refused(report.account, report.pair, nowNanos);
                 }
                 retries.add(Objects.requireNonNull(report.request), flight, nowNanos);
             }
@@ -307,7 +317,7 @@ final class Sender implements Agent {
                     results++;
                     meter.result(flight, report.pair, nowNanos);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
-                        hardships.get(i).result(report.account, nowNanos - Flight.intendedNanos(flight));
+                        hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));
                     }
                     if (journeys != null && Flight.is(flight, Flight.MEASURED)) {
                         journeys.onResult(report, Flight.intendedNanos(flight), nowNanos);

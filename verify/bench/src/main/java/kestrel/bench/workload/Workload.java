@@ -30,6 +30,8 @@ public enum Workload {
     LISTING,
     /** The same messages as {@link #LISTING}, but each market buy has a {@code max_spend}. */
     LISTING_CAPPED,
+    /** One pair is left to an auction of up to a million orders, which only {@code bench} holds. */
+    AUCTION,
     /** See {@link Crash}. */
     CRASH,
     /** A harder {@link #CRASH}: in fewer waves, mostly on the busiest pairs, and with small sells behind each. */

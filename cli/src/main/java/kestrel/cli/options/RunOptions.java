@@ -1,10 +1,8 @@
 package kestrel.cli.options;
 
-import java.util.List;
-import kestrel.protocol.Pair;
-import kestrel.protocol.Breaker;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
@@ -18,7 +16,9 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ScratchCluster;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package kestrel.cli.trial;
 
-import kestrel.bench.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import kestrel.bench.Summary;
 import kestrel.bench.Target;
 import kestrel.bench.door.Door;
 import kestrel.bench.fleet.Fleet;
+import kestrel.bench.workload.Workload;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.RunOptions;
 import kestrel.cli.warm.SenderWarmUp;

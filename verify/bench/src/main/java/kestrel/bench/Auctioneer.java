@@ -1,8 +1,5 @@
 package kestrel.bench;
 
-import kestrel.cluster.CommandException;
-import kestrel.runtime.Futures;
-import kestrel.protocol.client.Accounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +9,17 @@ import java.util.concurrent.CompletableFuture;
 import kestrel.bench.load.Guest;
 import kestrel.bench.load.Load;
 import kestrel.client.Client;
+import kestrel.cluster.CommandException;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.WithReference;
+import kestrel.runtime.Futures;
 
 /** Holds one auction on a pair of its own, and reports what its uncross does to the traffic on the other pairs. */
 final class Auctioneer implements AutoCloseable {
@@ -47,7 +47,8 @@ final class Auctioneer implements AutoCloseable {
         pairs = target.listing().pairs();
         pair = pairs.get(run.population().pairs());
         firstAccount = run.population().accounts().last() + 1;
-        guest = run.newGuest(target.clientOptions().apply(0).accounts(Accounts.range(firstAccount, firstAccount + ACCOUNTS - 1)));
+        guest = run.newGuest(
+                target.clientOptions().apply(0).accounts(Accounts.range(firstAccount, firstAccount + ACCOUNTS - 1)));
     }
 
     /** Collects for a third of the time, at no more than the run's rate, and then opens the pair. */
@@ -56,7 +57,8 @@ final class Auctioneer implements AutoCloseable {
         long orders = Math.clamp((long) (run.rate() * seconds), 2, MOST_ORDERS);
         await("the auction's deposits", guest.deposit(funds(orders)));
         await("the auction to begin", guest.operate(new SetPairState(pair.id(), PairState.AUCTION)));
-        Map<String, Long> ended = await("the auction's orders", guest.send(orders, (long) (orders / seconds), this::order));
+        Map<String, Long> ended =
+                await("the auction's orders", guest.send(orders, (long) (orders / seconds), this::order));
         if (!ended.equals(Map.of("resting", orders))) {
             run.violation("the auction's " + orders + " orders ended as " + ended);
         }
@@ -74,7 +76,9 @@ final class Auctioneer implements AutoCloseable {
         var neighbours = run.load().followPairs(id -> pairs.get(id).shard() == pair.shard());
         long startNanos = System.nanoTime();
         // With a reference, the price does not depend on what an earlier run left.
-        await("the pair to open", guest.operate(new WithReference(new SetPairState(pair.id(), PairState.OPEN), MIDDLE_TICKS)));
+        await(
+                "the pair to open",
+                guest.operate(new WithReference(new SetPairState(pair.id(), PairState.OPEN), MIDDLE_TICKS)));
         await("the uncross's reports", guest.call(Client::sync));
         run.figure("uncross_ms", millis(System.nanoTime() - startNanos));
         run.figure("uncross_trades", guest.fills() / 2);
@@ -98,7 +102,15 @@ final class Auctioneer implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(seed + index);
         boolean buys = index % 2 == 0;
         long ticks = MIDDLE_TICKS + (buys ? 1 : -1) * random.nextLong(LEVELS);
-        return new Request().limit(firstAccount + index % ACCOUNTS, 0, pair.id(), buys ? Side.BUY : Side.SELL, TimeInForce.GTC, ticks, 1 + random.nextInt(MOST_LOTS));
+        return new Request()
+                .limit(
+                        firstAccount + index % ACCOUNTS,
+                        0,
+                        pair.id(),
+                        buys ? Side.BUY : Side.SELL,
+                        TimeInForce.GTC,
+                        ticks,
+                        1 + random.nextInt(MOST_LOTS));
     }
 
     private <T> T await(String what, CompletableFuture<T> result) {

@@ -1,7 +1,7 @@
 package kestrel.bench;
 
-import kestrel.bench.workload.Workload;
 import java.time.Duration;
+import kestrel.bench.workload.Workload;
 import kestrel.cluster.Progress;
 
 /** Traffic for a fixed time, with no faults of its own. */

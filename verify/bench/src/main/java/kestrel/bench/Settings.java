@@ -94,7 +94,9 @@ public final class Settings {
                 "--check-later and --stages are for a run that sends from this machine");
         require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
         require(!stages || door == Door.BINARY, "--stages times only the binary door");
-        require(workload != Workload.AUCTION || (fleet == null && !stages), "--workload auction cannot go with --generators or --stages");
+        require(
+                workload != Workload.AUCTION || (fleet == null && !stages),
+                "--workload auction cannot go with --generators or --stages");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
     }

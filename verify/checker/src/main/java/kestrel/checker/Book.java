@@ -1,10 +1,10 @@
 package kestrel.checker;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One pair's resting orders in price and time priority. An order is a row of a {@link Table}. */
 final class Book {
@@ -95,7 +95,9 @@ final class Book {
         }
         Side side = taker == Side.BUY ? Side.SELL : Side.BUY;
         var best = byAccount.ceilingEntry(new Place(account, side, Long.MAX_VALUE, 0));
-        return best != null && best.getKey().account == account && best.getKey().side == side ? best.getValue() : Table.NONE;
+        return best != null && best.getKey().account == account && best.getKey().side == side
+                ? best.getValue()
+                : Table.NONE;
     }
 
     void endAuction() {

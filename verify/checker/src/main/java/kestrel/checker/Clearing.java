@@ -21,7 +21,8 @@ record Clearing(long price, long volume) {
                 above.computeIfAbsent(book.price(order), _ -> new Change()).lessWanted += book.open(order);
             }
         });
-        long wanted = above.values().stream().mapToLong(change -> change.lessWanted).sum();
+        long wanted =
+                above.values().stream().mapToLong(change -> change.lessWanted).sum();
         long offered = 0;
         long most = 0;
         long leastImbalance = 0;

@@ -123,7 +123,8 @@ final class PairStage implements Sink {
     }
 
     private static PhaseStep step(long[] words, int at) {
-        return new PhaseStep(PHASES[Header.secondCode(words[at])], words[at + 4], words[at + 5], words[at + 6], words[at + 7]);
+        return new PhaseStep(
+                PHASES[Header.secondCode(words[at])], words[at + 4], words[at + 5], words[at + 6], words[at + 7]);
     }
 
     private Event event(long[] words, int at) {

@@ -123,7 +123,8 @@ final class Reports {
                     "reported " + reported + " where the rules give " + expected);
         }
         if (expected.passive && expected.venueMicros != 0 && reported.venueMicros != expected.venueMicros) {
-            workspace.violation(Promise.AUCTIONS, pair.id(), reported + " has another time than its uncross's first fill");
+            workspace.violation(
+                    Promise.AUCTIONS, pair.id(), reported + " has another time than its uncross's first fill");
         }
         if (expected.passive && reported.tick < expected.tick) {
             workspace.violation(Promise.NO_EFFECT, pair.id(), reported + " came before its taker's request was sent");

@@ -260,7 +260,9 @@ final class Rules {
         long lastBefore = lastPrice;
         Work work = new Work();
         if (phases.collects()) {
-            return action.mayRest() ? join(request, id, action, quantity, quantity, held, work) : end(request, id, held, Outcome.AUCTION);
+            return action.mayRest()
+                    ? join(request, id, action, quantity, quantity, held, work)
+                    : end(request, id, held, Outcome.AUCTION);
         }
         if (action == Action.MARKET && book.bestFor(side) != Table.NONE) {
             long best = book.price(book.bestFor(side));
@@ -282,7 +284,7 @@ final class Rules {
                     quantity,
                     origin.selfTrade == SelfTrade.CANCEL_MAKER,
                     pieceOf(request),
- (price, sweptFrom) -> recent.allow(price, sweptFrom, request.venueMicros));
+                    (price, sweptFrom) -> recent.allow(price, sweptFrom, request.venueMicros));
             if (outcome != Outcome.FILLED) {
                 return end(request, id, held, outcome);
             }
@@ -314,7 +316,9 @@ final class Rules {
                 long micros = timeOfNextFill(request);
                 if (micros == NO_FILL) {
                     phases.trip(book.price(maker));
-                    return action.mayRest() ? join(request, id, action, quantity, open, held, work) : end(request, id, held, Outcome.BREAKER);
+                    return action.mayRest()
+                            ? join(request, id, action, quantity, open, held, work)
+                            : end(request, id, held, Outcome.BREAKER);
                 }
                 if (!recent.allow(book.price(maker), 0, micros)) {
                     violation(Promise.BREAKER, request, "traded at " + book.price(maker) + ", beyond the breaker");
@@ -360,8 +364,8 @@ final class Rules {
     /** Applies the self-trade rule to a resting order, and returns whether the taker goes on. */
     private boolean passesOwn(Request request, int own) {
         if (origin.selfTrade != SelfTrade.CANCEL_TAKER) {
-            Effect release = workspace.effect.reset(
-                    request.account, request.sentTick, request.acceptedTick, request.resultTick);
+            Effect release =
+                    workspace.effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
             takeOff(request, own, release, Outcome.SELF_TRADE);
         }
         return origin.selfTrade == SelfTrade.CANCEL_MAKER;
@@ -438,7 +442,15 @@ final class Rules {
             long lots = Math.min(book.open(bid), book.open(ask));
             long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
             long takerFee = fee(book.side(taker), price, lots, pair.makerFeeBps());
-            trades.add(book.account(maker), book.id(maker), book.account(taker), book.id(taker), price, lots, makerFee, takerFee);
+            trades.add(
+                    book.account(maker),
+                    book.id(maker),
+                    book.account(taker),
+                    book.id(taker),
+                    price,
+                    lots,
+                    makerFee,
+                    takerFee);
             traded(price, change.venueMicros);
             fillResting(change, taker, Event.Kind.TAKER_FILL, price, lots, takerFee);
             fillResting(change, maker, Event.Kind.MAKER_FILL, price, lots, makerFee);

@@ -185,7 +185,8 @@ class PromisesTest {
 
     @Test
     void everyPromiseHasAFault() {
-        assertThat(Stream.concat(faults(), ControlPromisesTest.faults())
+        assertThat(Stream.of(faults(), ControlPromisesTest.faults(), AuctionPromisesTest.faults())
+                        .flatMap(faults -> faults)
                         .map(Fault::promise)
                         .distinct())
                 .containsExactlyInAnyOrder(Promise.values());

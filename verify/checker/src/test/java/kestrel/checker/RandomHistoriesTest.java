@@ -41,10 +41,12 @@ class RandomHistoriesTest {
                         .flatMap(seed -> RandomRun.history(seed, 1_000).stream())
                         .toList());
 
+        // These histories have no giant requests and no auctions, which have tests of their own.
         assertThat(text)
-                .contains(EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT)).stream()
-                        .map(Outcome::name)
-                        .toList())
+                .contains(
+                        EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT, Outcome.BREAKER, Outcome.AUCTION)).stream()
+                                .map(Outcome::name)
+                                .toList())
                 .contains("DUPLICATE_ID", "INSUFFICIENT_FUNDS", "SIZE");
     }
 

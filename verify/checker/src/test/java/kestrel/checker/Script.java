@@ -68,6 +68,9 @@ final class Script {
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
             case "options" -> history.nextHas(words[1].equals("once"), SelfTrade.valueOf(words[2]), n(3), n(4));
             case "clock" -> history.clockReads(n(1));
+            case "time" -> history.venueTimeIs(n(1));
+            case "asked" -> history.operatorAsked(i(1), Phase.valueOf(words[2]), n(3));
+            case "phase" -> history.phaseChanged(i(1), n(2), Phase.valueOf(words[3]), n(4), n(5), n(6));
             case "timer" -> history.timerStarted(n(1), i(2));
             case "lapsed" -> history.timerLapsed(n(1), i(2));
             case "stopped" -> history.timerStopped(n(1), i(2));

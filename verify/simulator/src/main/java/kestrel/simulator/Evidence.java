@@ -1,7 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.client.Notice;
-import kestrel.protocol.operate.Operation;
 import java.util.List;
 import java.util.stream.Collectors;
 import kestrel.checker.Checker;
@@ -17,7 +15,9 @@ import kestrel.client.TransferBatch;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.Operation;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import kestrel.witness.Terms;

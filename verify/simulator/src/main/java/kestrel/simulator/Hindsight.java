@@ -1,12 +1,11 @@
 package kestrel.simulator;
 
-import java.util.Objects;
-import kestrel.protocol.client.Notice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import kestrel.client.Event;
@@ -21,6 +20,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.Notice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,8 @@ final class Hindsight {
 
     /** An auction may have begun before any trader was there to hear of it. */
     void recallPhases(int shard, long toPosition) {
-        for (LogAgreement.Seen entry : Objects.requireNonNullElse(logs.entriesFrom(ServiceNames.shard(shard), 0), List.<LogAgreement.Seen>of())) {
+        for (LogAgreement.Seen entry : Objects.requireNonNullElse(
+                logs.entriesFrom(ServiceNames.shard(shard), 0), List.<LogAgreement.Seen>of())) {
             result.wrap(Decoder.of(entry.payload()));
             while (entry.start() < toPosition && result.hasNext()) {
                 if (result.next() == LaneRecord.PHASE) {
@@ -185,10 +186,10 @@ final class Hindsight {
                 fill(result.trade.makerAccount, result.trade.makerOrder, true);
             } else if (kind == LaneRecord.PHASE) {
                 evidence.judge(new Notice.PhaseChanged(entryMicros, result.phase()));
-            } else if (kind == LaneRecord.PROMPT) {
-                continue;
             } else if (kind != LaneRecord.REQUEST) {
-                restOrEnd(kind);
+                if (kind != LaneRecord.PROMPT) {
+                    restOrEnd(kind);
+                }
             } else if (accounts.contains(request.account) && request.action != Action.REMOVE) {
                 accept(request);
             } else if (accounts.contains(request.account) && request.removal == Removal.MASS_CANCEL) {

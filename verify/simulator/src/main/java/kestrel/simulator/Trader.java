@@ -1,12 +1,11 @@
 package kestrel.simulator;
 
-import java.util.Set;
-import java.util.HashSet;
-import kestrel.protocol.client.Notice;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -22,6 +21,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.simworld.Host;

@@ -41,6 +41,11 @@ class BenchTest {
             JsonNode second = succeed("bench --seconds 2 --seed 2 --accounts 1000 --workload reads" + dir + TRAFFIC);
             assertThat(second.get("checked_reads").asLong()).isPositive();
 
+            JsonNode third = succeed("bench --seconds 3 --seed 3 --accounts 3000 --workload auction" + dir + TRAFFIC);
+            assertThat(third.get("auction_orders").asLong()).isEqualTo(2000);
+            assertThat(third.get("uncross_trades").asLong()).isBetween(1000L, 1999L);
+            assertThat(third.get("other_shards_wait_ms").asDouble()).isPositive();
+
             Settings settings = new Settings();
             settings.accounts = 1000;
             settings.rate = 1000;

@@ -1,19 +1,19 @@
 package kestrel.witness;
 
-import kestrel.checker.Breaker;
-import kestrel.checker.Phase;
-import kestrel.protocol.PairState;
-import kestrel.protocol.PhaseChange;
 import java.util.List;
+import kestrel.checker.Breaker;
 import kestrel.checker.Guards;
 import kestrel.checker.Outcome;
 import kestrel.checker.Pair;
+import kestrel.checker.Phase;
 import kestrel.checker.Rejection;
 import kestrel.checker.Removal;
 import kestrel.checker.SelfTrade;
 import kestrel.checker.Side;
 import kestrel.checker.TimeInForce;
 import kestrel.protocol.Listing;
+import kestrel.protocol.PairState;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
 
 /** The venue's words in the checker's. */
@@ -34,7 +34,8 @@ public final class Terms {
                         new Guards(
                                 pair.protection().collarBps(),
                                 pair.protection().minValueUnits(),
-                                pair.protection().maxLots(), of(pair.protection().breaker()))))
+                                pair.protection().maxLots(),
+                                of(pair.protection().breaker()))))
                 .toList();
     }
 

@@ -2,13 +2,6 @@ package kestrel.witness;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.checker.Phase;
-import kestrel.protocol.PhaseChange;
-import kestrel.protocol.client.Notice;
-import kestrel.protocol.operate.Operation;
-import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.operate.SetReference;
-import kestrel.protocol.operate.WithReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,14 +10,21 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import kestrel.checker.History;
 import kestrel.checker.Liquidity;
+import kestrel.checker.Phase;
 import kestrel.client.Client;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.protocol.Action;
+import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
+import kestrel.protocol.operate.WithReference;
 
 /** Records one thread's clients in a {@link History}. Requests and reports cost no allocation. */
 public final class Witness {
@@ -111,7 +111,13 @@ public final class Witness {
     public void heard(Notice notice) {
         if (notice instanceof Notice.PhaseChanged(long timeMicros, PhaseChange change)) {
             history.venueTimeIs(timeMicros);
-            history.phaseChanged(change.pair(), change.pairSeq(), Terms.of(change.kind()), change.price(), change.volume(), change.endsAtMicros());
+            history.phaseChanged(
+                    change.pair(),
+                    change.pairSeq(),
+                    Terms.of(change.kind()),
+                    change.price(),
+                    change.volume(),
+                    change.endsAtMicros());
         }
     }
 

@@ -1,6 +1,5 @@
 package kestrel.bench.chaos;
 
-import kestrel.bench.workload.Workload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import kestrel.bench.Run;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
+import kestrel.bench.workload.Workload;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;

@@ -1,8 +1,5 @@
 package kestrel.bench.load;
 
-import kestrel.client.ReportListener;
-import kestrel.protocol.client.Notice;
-import kestrel.protocol.operate.Operation;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -17,11 +14,14 @@ import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.client.ReportListener;
 import kestrel.client.TransferBatch;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.operate.Operation;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import kestrel.witness.Witness;

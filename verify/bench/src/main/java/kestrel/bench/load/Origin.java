@@ -1,12 +1,12 @@
 package kestrel.bench.load;
 
-import kestrel.protocol.PhaseChange;
-import kestrel.protocol.client.Notice;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import kestrel.client.Report;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.PhaseChange;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.ledger.LedgerTrade;
 
 /**
@@ -57,9 +57,18 @@ public final class Origin {
 
     /** Passes a change of phase on with its number in the run, unless it came before. */
     void renumber(Notice notice, Consumer<Notice> sink) {
-        if (notice instanceof Notice.PhaseChanged(long timeMicros, PhaseChange change) && change.pairSeq() > pairSeqs[change.pair()]) {
+        if (notice instanceof Notice.PhaseChanged(long timeMicros, PhaseChange change)
+                && change.pairSeq() > pairSeqs[change.pair()]) {
             long pairSeq = change.pairSeq() - pairSeqs[change.pair()];
-            sink.accept(new Notice.PhaseChanged(timeMicros, new PhaseChange(change.pair(), pairSeq, change.kind(), change.price(), change.volume(), change.endsAtMicros())));
+            sink.accept(new Notice.PhaseChanged(
+                    timeMicros,
+                    new PhaseChange(
+                            change.pair(),
+                            pairSeq,
+                            change.kind(),
+                            change.price(),
+                            change.volume(),
+                            change.endsAtMicros())));
         }
     }
 

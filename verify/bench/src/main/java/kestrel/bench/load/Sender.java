@@ -1,7 +1,5 @@
 package kestrel.bench.load;
 
-import kestrel.client.ReportListener;
-import kestrel.protocol.client.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +15,11 @@ import kestrel.bench.workload.Stock;
 import kestrel.bench.workload.Traffic;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
+import kestrel.protocol.client.Notice;
 import kestrel.runtime.EventLoop;
 import kestrel.witness.Witness;
 import org.jspecify.annotations.Nullable;

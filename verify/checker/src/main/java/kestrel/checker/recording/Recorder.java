@@ -1,12 +1,12 @@
 package kestrel.checker.recording;
 
-import kestrel.checker.Phase;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.checker.Action;
 import kestrel.checker.History;
 import kestrel.checker.Liquidity;
 import kestrel.checker.Outcome;
+import kestrel.checker.Phase;
 import kestrel.checker.Rejection;
 import kestrel.checker.Removal;
 import kestrel.checker.SelfTrade;

@@ -24,6 +24,9 @@
 #ifndef HAND_OVERS
 #define HAND_OVERS 0 /* leaders that give up the lead within their term */
 #endif
+#ifndef LEARNERS
+#define LEARNERS 0 /* or 1 */
+#endif
 #ifndef FIRST_PHASE
 #define FIRST_PHASE ALL /* of member 2 */
 #endif
@@ -113,6 +116,9 @@ bool connected[15];
 byte committed;
 byte committedIn;
 
+/* The learner's log. No member knows of it. */
+byte learned;
+
 byte restarts;
 byte badDisks;
 byte changes;
@@ -197,6 +203,8 @@ inline settle() {
         fi
     }
     forgetWhatIsSpent();
+    /* A learner never has to drop an entry. */
+    assert(isPrefix(learned, committed) || isPrefix(committed, learned));
     /* No committed entry is lost. */
     assert(isPrefix(committed, disk[0]) || isPrefix(committed, disk[1]) || isPrefix(committed, disk[2]))
 }
@@ -323,6 +331,19 @@ inline follow(m, t) {
 inline pull(m, p) {
     printf("step: %d pulls an entry from %d\n", m, p);
     merge(m, log[p])
+}
+
+/* Learner.copy, from any member, recovered or not. An archive holds only what some member could have given. */
+#ifdef LEARN_WHAT_IS_SYNCED
+#define served(m) (log[m] & disk[m])
+#else
+#define served(m) (log[m] & committed)
+#endif
+#define canLearn(m) (LEARNERS > 0 && isPrefix(learned, served(m)) && learned != served(m))
+
+inline learn(m) {
+    printf("step: the learner copies from %d\n", m);
+    learned = served(m)
 }
 
 inline sync(m) {
@@ -471,6 +492,7 @@ active [3] proctype member() {
         STEP(role[_pid] == LEADING && entries < ENTRIES, append(_pid))
         STEP(!isPrefix(log[_pid], disk[_pid]), sync(_pid))
         STEP(!isPrefix(disk[_pid], log[_pid]), eraseCut(_pid))
+        STEP(canLearn(_pid), learn(_pid))
         STEP(isDone(_pid), finishRecovery(_pid))
         STEP(restarts < RESTARTS, restart(_pid))
         STEP(canSpoil(_pid, 0), spoil(_pid, 0))

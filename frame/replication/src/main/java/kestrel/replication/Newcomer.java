@@ -10,8 +10,6 @@ import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ServiceNames;
-import kestrel.pipeline.stream.StreamSpec;
-import kestrel.pipeline.stream.Upstream;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -28,16 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member whose log has no entry of its own partition yet. While that partition is being added, it starts from a snapshot of
- * the one that is {@link Split}, and copies that one's committed entries as far as the fork. Each member then appends the same
+ * the one that is {@link Split}, and is its {@link Learner} as far as the fork. Each member then appends the same
  * first entry, so the three logs agree with no word between them. Until then it takes no part in consensus.
  */
 final class Newcomer {
-    private static final long PACE_NANOS = 2_000_000;
-
-    /** Well within {@link Split#HEAD_START_MICROS}, at any rate of trading. */
-    private static final long READY_WITHIN_NANOS = 2 * Upkeep.TICK_NANOS;
-
-    private static final long MOST_UNAPPLIED_BYTES = 8 << 20;
+    /** A snapshot is quicker than a copy of this much, as for the log of a split that was called off long ago. */
+    private static final long FAR_BEHIND_BYTES = 1L << 30;
 
     enum Outcome {
         WAITS,
@@ -51,15 +45,9 @@ final class Newcomer {
     private final Leaders leaders;
     private final Store<?> store;
     private final SplitSteps steps;
-    private final Decoder view = new Decoder();
-    private @Nullable Upstream source;
-    private long sourceOf;
+    private @Nullable Learner learner;
+    private long learnerOf;
     private long tickAt;
-
-    // The end of the other partition's log that the state has yet to reach, and when that was first seen.
-    private long target;
-    private long targetSeenAt;
-    private boolean atFork;
     private boolean ready;
     private boolean unwanted;
 
@@ -81,18 +69,16 @@ final class Newcomer {
     }
 
     boolean isAtFork(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
-        return atFork && log != null && state != null && state.position() == log.log.end();
+        return learner != null && learner.hasLast() && log != null && state != null && state.position() == log.log.end();
     }
 
     /** For a log that is being replaced. */
     void close() {
-        if (source != null) {
-            source.close();
+        if (learner != null) {
+            learner.close();
         }
-        source = null;
-        atFork = false;
+        learner = null;
         ready = false;
-        target = 0;
     }
 
     Outcome step(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
@@ -112,7 +98,7 @@ final class Newcomer {
         }
         Split split = venue == null ? null : venue.placement().split(group.partition);
         unwanted = venue != null && split == null;
-        if (split == null || split.version() != sourceOf) {
+        if (split == null || split.version() != learnerOf) {
             close();
         }
         if (split == null || (log == null && !store.needsSnapshot())) {
@@ -127,30 +113,40 @@ final class Newcomer {
             return Outcome.WAITS;
         }
         boolean applied = state.position() == log.log.end();
-        if (source == null && applied) {
+        if (learner == null && applied) {
             // Only the state can tell whether a log that was found on disk ends with the fork.
             if (isDivided(state)) {
                 return begin(split, log);
             }
-            source = open(split, log);
+            learnerOf = split.version();
+            learner = new Learner(group.host.upstreams(), ServiceNames.funds(split.from()), donors(split), log);
         }
-        if (source == null) {
-            return Outcome.WAITS;
-        }
-        if (source.isTrimmed() || source.isDiverged()) {
+        return learner == null ? Outcome.WAITS : learn(learner, split, log, state);
+    }
+
+    private Outcome learn(Learner from, Split split, ReplicatedLog log, AppliedState state) {
+        boolean copying = split.stage() == Split.Stage.COPYING;
+        if (from.lacksNext() || from.isDiverged() || (copying && from.bytesBehind() > FAR_BEHIND_BYTES)) {
             // Another member of the other partition may still have the entries, and nobody else may.
-            boolean hopeless = split.stage() == Split.Stage.COPYING || steps.knowsStart();
-            return hopeless ? startAfresh(split, source.isTrimmed() ? source.position() : 0) : Outcome.WAITS;
+            boolean hopeless = copying || steps.knowsStart();
+            return hopeless ? startAfresh(split, from.isDiverged() ? 0 : log.log.end()) : Outcome.WAITS;
         }
-        copy(source, log, state);
-        Invariant.check(atFork || !isDivided(state), "the entry that divides a partition is marked for the lanes");
+        from.copy(state.position(), this::isFork);
+        Invariant.check(
+                from.hasLast() || !isDivided(state), "the entry that divides a partition is marked for the lanes");
         long nowNanos = group.host.platform().nanos();
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + Upkeep.TICK_NANOS / 2;
-            ready = hasKeptUp(source, state, nowNanos) && store.wholeness().hasLog();
-            source.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
+            ready = from.hasKeptUp(state.position(), nowNanos) && store.wholeness().hasLog();
+            // From the fork on no snapshot can stand in for the entries, and the archive may be switched off.
+            from.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }
         return isAtFork(log, state) ? begin(split, log) : Outcome.WAITS;
+    }
+
+    /** An earlier split of the same partition may lie between the snapshot and this one. */
+    private boolean isFork(Decoder entry) {
+        return BatchReader.narrow(entry, 0) && SliceReader.forkedPartition(entry) == group.partition;
     }
 
     /** Once the accounts are divided, a snapshot of the other partition may be from after the fork. */
@@ -189,38 +185,8 @@ final class Newcomer {
         return Objects.requireNonNull(state.venue()).ownership().partitions() > group.partition;
     }
 
-    private Upstream open(Split split, ReplicatedLog log) {
-        sourceOf = split.version();
-        StreamSpec whole = new StreamSpec(ServiceNames.funds(split.from()), StreamSpec.WHOLE, PACE_NANOS, PACE_NANOS);
-        return group.host.upstreams().open(whole, donors(split), new Cursor(log.log.end(), log.log.endChain()));
-    }
-
     private List<String> donors(Split split) {
         return Upstreams.preferring(group.host.mesh().spec().members(split.from()), group.self);
-    }
-
-    /** Whether the last end of the log that was seen has been applied, and soon enough. */
-    private boolean hasKeptUp(Upstream from, AppliedState state, long nowNanos) {
-        boolean inTime = target > 0 && nowNanos - targetSeenAt <= READY_WITHIN_NANOS;
-        if (state.position() < target) {
-            return ready && inTime;
-        }
-        target = from.tip();
-        targetSeenAt = nowNanos;
-        return inTime && from.hasLiveCopy();
-    }
-
-    private void copy(Upstream from, ReplicatedLog log, AppliedState state) {
-        while (!atFork && from.hasNext() && log.log.end() - state.position() < MOST_UNAPPLIED_BYTES) {
-            Decoder entry = from.entry();
-            view.wrap(entry.array(), entry.offset(), entry.remaining());
-            // An earlier split of the same partition may lie between the snapshot and this one.
-            atFork = BatchReader.narrow(view, 0) && SliceReader.forkedPartition(view) == group.partition;
-            log.append(from.stamp(), entry);
-            from.advance();
-        }
-        log.commitAll();
-        log.log.flush();
     }
 
     /** The payload of a new partition's first entry. */

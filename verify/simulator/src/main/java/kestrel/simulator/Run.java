@@ -68,6 +68,7 @@ public final class Run {
     private final @Nullable Grower grower;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
+    private @Nullable Onlooker onlooker;
     private final @Nullable Drill drill;
     private boolean stormless;
     private boolean funded;
@@ -185,6 +186,16 @@ public final class Run {
         return run.play();
     }
 
+    /** The seed's story, with a learner that follows the first half of the storm, and is away for the second. */
+    static Result withLearner(long seed, Trace trace) {
+        Run run = new Run(seed, 0, Controls.draw(seed), trace);
+        Onlooker onlooker = new Onlooker(run.world, run.cluster);
+        Duration storm = run.scenario.storm();
+        run.world.after(storm.toNanos() / 2, () -> onlooker.losePower(storm));
+        run.onlooker = onlooker;
+        return run.play();
+    }
+
     /** Restarts follow closely on its return, so that some fall within a gap. */
     private void planAbsence(Trader trader) {
         long leaveNanos = Dice.millis(random, 500, 1500).toNanos();
@@ -215,6 +226,9 @@ public final class Run {
             proveProgress();
             cancelEverything();
             reckon();
+            if (onlooker != null) {
+                await("the learner to catch up", onlooker::hasAll);
+            }
             return result(
                     evidence.isComplete() || fix != null ? Result.Ending.CHECKED : Result.Ending.PARTLY_CHECKED, "");
         } catch (Stuck stuck) {

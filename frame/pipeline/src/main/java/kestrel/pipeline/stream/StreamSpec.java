@@ -7,7 +7,7 @@ import kestrel.protocol.Stamp;
 /**
  * What a consumer wants of a log.
  *
- * @param lane the slice of each entry to send, or {@link #WHOLE}, or {@link #TRADES}
+ * @param lane the slice of each entry to send, or one of the constants here
  * @param paceNanos the least time between two sends of entries; zero sends each at once
  * @param progressNanos the same for a send that only moves the cursor or the watermark
  * @param partitions a bit for each funds partition whose accounts matter. A shard cuts other partitions' entries down
@@ -21,6 +21,8 @@ public record StreamSpec(
     public static final int WHOLE = -1;
     /** Of a shard's log, only the trades, and only the entries that have any. */
     public static final int TRADES = -2;
+    /** As {@link #WHOLE}, and what the log has trimmed is read from its archive. */
+    public static final int WHOLE_WITH_ARCHIVE = -3;
     /** Every copy says this often where its log ends, so that a consumer notices when the one it uses falls behind. */
     public static final long TIP_NANOS = 20_000_000;
 

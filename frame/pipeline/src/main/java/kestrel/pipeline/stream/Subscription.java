@@ -269,7 +269,7 @@ final class Subscription {
             // An empty digest is sent too, since a client's cursor may name its position.
             source.digest(spec.knownPartitions(), stamp, payload);
         }
-        return spec.lane() == StreamSpec.WHOLE || source.narrow(stamp, payload, spec.lane());
+        return spec.lane() < 0 || source.narrow(stamp, payload, spec.lane());
     }
 
     private void readFromDisk() {
@@ -325,7 +325,7 @@ final class Subscription {
     }
 
     private boolean isTrimmed() {
-        return position < log.start() && !source.store().isArchived();
+        return position < log.start() && !source.store().isArchived() && spec.lane() != StreamSpec.WHOLE_WITH_ARCHIVE;
     }
 
     private void releaseBlock() {

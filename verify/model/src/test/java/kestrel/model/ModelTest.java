@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks {@code replication.pml} with spin and a C compiler. */
+/** Checks the models with spin and a C compiler. */
 @Tag("external")
 class ModelTest {
     private static final int SAFE = 0;
@@ -24,7 +24,7 @@ class ModelTest {
                 "TERMS=4 ENTRIES=2 RESTARTS=0",
                 "TERMS=3 ENTRIES=2 RESTARTS=0 HAND_OVERS=2",
                 "TERMS=3 ENTRIES=1 RESTARTS=1 HAND_OVERS=1",
-                "TERMS=2 ENTRIES=2 RESTARTS=1",
+                "TERMS=2 ENTRIES=2 RESTARTS=1 LEARNERS=1",
                 "TERMS=1 ENTRIES=1 RESTARTS=ANY BAD_DISKS=ANY",
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG",
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
@@ -40,6 +40,7 @@ class ModelTest {
     @CsvSource({
         "COMMIT_ANY_TERM, TERMS=4 ENTRIES=2 RESTARTS=0",
         "TAKE_OVER_UNELECTED, TERMS=2 ENTRIES=1 RESTARTS=0 HAND_OVERS=1",
+        "LEARN_WHAT_IS_SYNCED, TERMS=2 ENTRIES=2 RESTARTS=0 LEARNERS=1",
         "VOTE_AFTER_RESTART, TERMS=2 ENTRIES=2 RESTARTS=1",
         "KEEP_OLD_CONNECTIONS, TERMS=2 ENTRIES=2 RESTARTS=1",
         "KEEP_OLD_ANSWERS, TERMS=1 ENTRIES=1 RESTARTS=3 BAD_DISKS=2",
@@ -54,6 +55,30 @@ class ModelTest {
     @Test
     void theSearchReachesAMemberThatLeadsOnlyToPassItsLogOn() throws IOException, InterruptedException {
         check("TERMS=3 ENTRIES=1 RESTARTS=1 HAND_OVERS=1 FIND_STAND_IN", COUNTEREXAMPLE);
+    }
+
+    @Test
+    void theFirstSiteCommitsNothingAfterAPromotion() throws IOException, InterruptedException {
+        check("lease", SAFE);
+        check("lease FIND_PROMOTION", COUNTEREXAMPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MARGIN=0",
+                "TIMED_FROM_ANSWER",
+                "CLOCK_STOPS",
+                "LEASE_OUTLIVES_RESTART",
+                "ONLY_LEADER_CHECKS",
+                "CHECK_BEFORE_SYNC",
+                "WITHOUT_WITNESS",
+                "FENCE_STANDBY_FIRST",
+                "RESTARTED_STANDBY_GRANTS",
+                "EMPTY_WITNESS_GRANTS"
+            })
+    void eachRuleOfTheLeaseIsNeeded(String without) throws IOException, InterruptedException {
+        check("lease " + without, COUNTEREXAMPLE);
     }
 
     private static void check(String options, int expected) throws IOException, InterruptedException {

@@ -69,7 +69,11 @@ final class Newcomer {
     }
 
     boolean isAtFork(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
-        return learner != null && learner.hasLast() && log != null && state != null && state.position() == log.log.end();
+        return learner != null
+                && learner.hasLast()
+                && log != null
+                && state != null
+                && state.position() == log.log.end();
     }
 
     /** For a log that is being replaced. */
@@ -137,7 +141,8 @@ final class Newcomer {
         long nowNanos = group.host.platform().nanos();
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + Upkeep.TICK_NANOS / 2;
-            ready = from.hasKeptUp(state.position(), nowNanos) && store.wholeness().hasLog();
+            ready = from.hasKeptUp(state.position(), nowNanos)
+                    && store.wholeness().hasLog();
             // From the fork on no snapshot can stand in for the entries, and the archive may be switched off.
             from.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }

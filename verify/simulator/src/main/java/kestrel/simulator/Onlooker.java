@@ -46,7 +46,9 @@ final class Onlooker {
         world.after(outage.toNanos(), () -> {
             life = host.start(Life::new);
             long end = life.log.log.end();
-            if (members().stream().allMatch(copy -> copy.status().filter(status -> status.start() > end).isPresent())) {
+            if (members().stream()
+                    .allMatch(copy ->
+                            copy.status().filter(status -> status.start() > end).isPresent())) {
                 world.note(host.name(), CATCHES_UP);
             }
         });

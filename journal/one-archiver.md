@@ -79,6 +79,29 @@ The search for an order that never traded has no index, and reads its whole peri
 The manual lets storage be mounted until the first trade. Funds now writes from its first second, and the first version claimed the bare folder then, so such storage counted as away.
 It now claims at the first sealed segment or backup, before which its log has everything, and copies again from the log's start once it has claimed.
 
+## Small and large inputs
+
+One run each, on a host with twice as much work as cores, so only the ratios count. The large venue had 12.6 million requests, which are 236 MB of funds log, and 344,000 trades.
+
+| | New venue | Large |
+|---|---|---|
+| `history` of an old cancelled order | 1.3 s | 3.2 s |
+| `history` of an order that never was | 1.4 s | 2.8 s |
+| `history` of an old order that traded | | 2.1 s |
+| `audit` | 2.8 s | 8.7 s |
+| `restore`, through all of the archive | 2.2 s | 9.1 s |
+
+These grow with the bytes. What grew worse was the count of files. Thirty days at the peak rate are 300,000, and each piece that was archived listed them twice, as did each page of a search.
+On a folder of so many empty files:
+
+| | Processor time a use | Garbage |
+|---|---|---|
+| At first | 600 to 790 ms | 400 MB |
+| Without compiling a pattern for each name | 500 to 650 ms | 155 MB |
+| Following the end, with a listing each 300 uses | 1.8 ms | 0.5 MB |
+
+Following works since a file begins where the last one ends. Whatever seems to be missing is listed afresh. Under 1,000 files every use lists, as before.
+
 ## The S3 client
 
 Four faults were in our use of a small signing library: [a stalled upload, and three in retries and signing](bugs/bucket-requests-hang-or-are-not-repeated.md). AWS's SDK has its own answers to those.

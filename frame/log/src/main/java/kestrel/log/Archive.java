@@ -1,6 +1,7 @@
 package kestrel.log;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * while the archive cannot be reached.
  */
 public final class Archive {
+    /** A listing is used once more for each so many files, which keeps its cost to a millisecond or two a use. */
+    private static final int FILES_PER_USE = 1000;
+
     private final Folder folder;
     private final String processName;
     private final boolean takesOpenSegments;
+    // Several workers use these, and none should wait for another's listing.
+    private volatile @Nullable Segments listed;
+    private final AtomicInteger usesLeft = new AtomicInteger();
 
     /** For sealed segments, each of which appears whole. */
     public Archive(Folder folder, String processName) {
@@ -48,15 +55,30 @@ public final class Archive {
         return folder.disk().freeBytes();
     }
 
-    /** The files as they are now. */
+    /**
+     * The files as they are now. A long archive is listed only now and then, and in between its end is followed, so a file that
+     * has come or gone elsewhere may show late.
+     */
     public Segments segments() {
-        return new Segments(folder);
+        Segments known = listed;
+        if (known == null || usesLeft.getAndDecrement() <= 0) {
+            return list();
+        }
+        known.followEnd();
+        return known;
     }
 
-    /** The same, from a full listing, which in a bucket is slow. Nothing counts as missing until this lacks it too. */
+    /** The same, from a full listing, which is slow. Nothing counts as missing until this lacks it too. */
     public Segments relisted() {
         folder.disk().forgetListing(folder.path());
-        return segments();
+        return list();
+    }
+
+    private Segments list() {
+        Segments found = new Segments(folder);
+        listed = found;
+        usesLeft.set(found.starts().size() / FILES_PER_USE);
+        return found;
     }
 
     /** Copies the segment that starts at {@code start}. Returns true once it has been read back whole. */
@@ -76,6 +98,10 @@ public final class Archive {
             boolean isDurable = copy(log, stored, missing, end, scratch);
             Segments now = segments();
             Cursor reached = now.scan(from, end, scratch);
+            if (reached.position() <= missing.position() && reached.position() < end) {
+                now = relisted();
+                reached = now.scan(from, end, scratch);
+            }
             if (isDurable && reached.position() == end) {
                 return reached;
             }

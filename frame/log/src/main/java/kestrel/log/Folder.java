@@ -10,6 +10,7 @@ import kestrel.platform.Disk;
  * @param historyTag goes into each new file; see {@link HistoryTags}
  */
 public record Folder(Disk disk, String path, long clusterId, int historyTag) {
+    private static final Pattern NUMBER = Pattern.compile("00[0-9]+");
     private static final Pattern OWN_NAME =
             Pattern.compile("00[0-9]{18}\\.(segment|spare|snapshot)|[a-z]+\\.(partial|ready)");
 
@@ -41,7 +42,7 @@ public record Folder(Disk disk, String path, long clusterId, int historyTag) {
         return disk.list(path).stream()
                 .filter(name -> name.length() == 20 + suffix.length() && name.endsWith(suffix))
                 .map(name -> name.substring(0, 20))
-                .filter(digits -> digits.matches("00[0-9]+"))
+                .filter(NUMBER.asMatchPredicate())
                 .map(Long::valueOf)
                 .toList();
     }

@@ -37,6 +37,15 @@ public final class Segments {
         return Collections.unmodifiableNavigableSet(starts);
     }
 
+    /** Learns of the files that another has begun, each where the last ended. */
+    void followEnd() {
+        for (long end = fileEnd(Long.MAX_VALUE);
+                !starts.contains(end) && folder.disk().exists(path(end));
+                end = fileEnd(Long.MAX_VALUE)) {
+            starts.add(end);
+        }
+    }
+
     public String path(long start) {
         return folder.numbered(start, SUFFIX);
     }

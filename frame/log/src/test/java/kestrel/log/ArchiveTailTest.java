@@ -135,6 +135,36 @@ class ArchiveTailTest {
     }
 
     @Test
+    void aLongArchiveIsNotListedForEachPiece() {
+        TestLog longer = new TestLog(3);
+        longer.fill(8 * 5020);
+        Segments log = longer.log.segments();
+        for (long start = 0; start < 5000 * 512; start += 512) {
+            disk.create(folder.numbered(start, Segments.SUFFIX)).close();
+        }
+        Cursor first = Objects.requireNonNull(log.startCursor(5000 * 512));
+        Cursor at = first;
+        AtomicInteger listings = new AtomicInteger();
+        InvocationHandler counting = (_, method, arguments) -> {
+            listings.addAndGet(method.getName().equals("list") ? 1 : 0);
+            return method.invoke(disk, arguments);
+        };
+        Folder counted = new Folder(
+                (Disk) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, counting),
+                "funds-0",
+                TestLog.CLUSTER);
+        List<Archive> both = List.of(Archive.ofTail(counted, "a"), Archive.ofTail(counted, "b"));
+
+        for (int piece = 0; piece < 60; piece++) {
+            at = Objects.requireNonNull(both.get(piece / 3 % 2).extend(log, at, at.position() + 128, scratch));
+        }
+
+        assertThat(listings.get()).isLessThan(30);
+        assertThat(new Segments(folder).scan(first, Long.MAX_VALUE, scratch)).isEqualTo(at);
+        assertThat(new Segments(folder).starts().tailSet(first.position())).hasSize(15);
+    }
+
+    @Test
     void hasNothingToDoForALogWithNoEntryYet() {
         disk.create("funds-0/other").close();
         Cursor start = Objects.requireNonNull(source.log.segments().startCursor(512));

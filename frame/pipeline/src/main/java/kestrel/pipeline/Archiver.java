@@ -456,7 +456,7 @@ final class Archiver {
     void lookPast(Cursor cursor, Log log, Consumer<@Nullable Remains> done) {
         host.<Remains>tryArchive(
                 () -> {
-                    Segments files = archive.segments();
+                    Segments files = archive.relisted();
                     Remains remains = Remains.after(cursor.position(), files, log.segments());
                     boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, PIECE_BYTES, scratch)
                             && (!isLedger || archive.exists())

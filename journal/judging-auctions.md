@@ -29,6 +29,9 @@ The first version failed 9 of 40 seeds. None was a fault of the venue.
 Reading the matcher showed two more: each piece of a sweep asks the breaker at its own time, and an uncross's trades can bear an earlier time than its notice.
 The checker takes both times from the fills. With that, seeds 1 to 100 passed.
 
+Then 8 of 400 fresh seeds failed on one more guess: that an order whose only event is `expired` did nothing. It can trip the breaker, and expire while it waits
+to join. The checker now allows a trip after such an ending, and still judges its price and time.
+
 ## What it does not judge
 
 - The indicative price in market data, and whether an operator's command took effect at all.

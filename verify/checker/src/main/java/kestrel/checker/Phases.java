@@ -76,6 +76,11 @@ final class Phases {
         stoppedAt = price;
     }
 
+    /** An expiry time has ended an order at this price, perhaps after it had tripped the breaker and was waiting to join. */
+    void mayHaveTripped(long price) {
+        stoppedAt = price;
+    }
+
     void before(Request request) {
         requireTripTold();
         // Any request but a cancel may have begun in an earlier piece than its first event.
@@ -143,11 +148,11 @@ final class Phases {
     }
 
     private void requireTripTold() {
-        if (stoppedAt != 0) {
+        if (stoppedAt != 0 && collects()) {
             violation(Promise.BREAKER, "an order stopped at " + stoppedAt + ", but the next pair_seq was no trip");
-            stoppedAt = 0;
             phase = Phase.UNCROSS;
         }
+        stoppedAt = 0;
     }
 
     private void releaseTick() {

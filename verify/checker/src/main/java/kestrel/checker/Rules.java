@@ -176,7 +176,7 @@ final class Rules {
         effect.isOrder = true;
         origin.set(order);
         if (expiresOnArrival(order)) {
-            end(order, order.id, effect.locked, Outcome.EXPIRED);
+            endAtExpiry(order, order.id, order.action, effect.locked, Outcome.EXPIRED);
         } else {
             effect.rests = execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
         }
@@ -306,11 +306,13 @@ final class Rules {
             int met = work.met();
             boolean later = met >= workspace.piece && action != Action.FOK;
             if (later && met % workspace.piece == 0 && endsByExpiry(request, id, origin.expiresAt, Outcome.EXPIRED)) {
-                return end(request, id, held, Outcome.EXPIRED);
+                return endAtExpiry(request, id, action, held, Outcome.EXPIRED);
             }
-            if (!work.allows(book.account(maker) == request.account)
-                    || (later && endsByExpiry(request, id, book.expiresAt(maker), Outcome.WORK_LIMIT))) {
+            if (!work.allows(book.account(maker) == request.account)) {
                 return end(request, id, held, Outcome.WORK_LIMIT);
+            }
+            if (later && endsByExpiry(request, id, book.expiresAt(maker), Outcome.WORK_LIMIT)) {
+                return endAtExpiry(request, id, action, held, Outcome.WORK_LIMIT);
             }
             if (book.account(maker) != request.account) {
                 long micros = timeOfNextFill(request);
@@ -502,6 +504,13 @@ final class Rules {
     private boolean crosses(Side side, long limit) {
         int best = book.bestFor(side);
         return best != Table.NONE && Book.within(side, limit, book.price(best));
+    }
+
+    private int endAtExpiry(Request request, long id, Action action, long held, Outcome outcome) {
+        if (action == Action.GTC && !phases.collects() && crosses(effect.side, request.price)) {
+            phases.mayHaveTripped(book.price(book.bestFor(effect.side)));
+        }
+        return end(request, id, held, outcome);
     }
 
     private int end(Request request, long id, long held, Outcome outcome) {

@@ -163,6 +163,28 @@ class AuctionPromisesTest {
                 .containsKey(fault.promise());
     }
 
+    @ParameterizedTest
+    @CsvSource({"89, true", "90, false"})
+    void anOrderThatExpiredWhileJoiningMayHaveTrippedTheBreaker(long bid, boolean outside) {
+        String history = """
+                funded 1 0 100000
+                funded 2 1 10000
+                asked 0 REFERENCE 100
+                time 10
+                phase 0 1 REFERENCE 100 0 0
+                limit 1 1 0 BUY GTC BID 1
+                accepted 1 1 0 0 BID0
+                resting 1 1 0 2 BUY BID 1
+                options plain CANCEL_TAKER 25 0
+                limit 2 1 0 SELL GTC 80 1
+                accepted 2 1 0 0 100
+                time 30
+                done 2 1 0 3 EXPIRED
+                """.replace("BID", Long.toString(bid));
+        assertThat(check(history).passed()).isTrue();
+        assertThat(check(history + "phase 0 4 BREAKER 0 0 520").passed()).isEqualTo(outside);
+    }
+
     /** A bid is a price and lots. An offer has negative lots. */
     @ParameterizedTest
     @CsvSource({

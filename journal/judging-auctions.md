@@ -30,7 +30,8 @@ Reading the matcher showed two more: each piece of a sweep asks the breaker at i
 The checker takes both times from the fills. With that, seeds 1 to 100 passed.
 
 Then 8 of 400 fresh seeds failed on one more guess: that an order whose only event is `expired` did nothing. It can trip the breaker, and expire while it waits
-to join. The checker now allows a trip after such an ending, and still judges its price and time.
+to join. The checker now allows a trip after such an ending, and still judges its price and time. Two seeds then showed that it let a `fok` meet the work limit at an order
+beyond the breaker. A `fok` counts only what lies inside, so the venue's `not_fillable` was right.
 
 ## What it does not judge
 

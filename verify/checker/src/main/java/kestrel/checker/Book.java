@@ -122,14 +122,12 @@ final class Book {
             int order = levels.oldest[level];
             do {
                 boolean own = account(order) == account;
-                if ((own && !cancelsOwn) || !within(taker, limit, price(order))) {
+                if (!within(taker, limit, price(order))
+                        || (own ? !cancelsOwn : !reach.includes(price(order), sweptFrom))) {
                     return Outcome.NOT_FILLABLE;
                 }
                 if ((work.met() >= piece && expiresAt(order) != 0) || !work.allows(own)) {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
-                }
-                if (!own && !reach.includes(price(order), sweptFrom)) {
-                    return Outcome.NOT_FILLABLE;
                 }
                 sweptFrom = own || sweptFrom != 0 ? sweptFrom : price(order);
                 wanted -= own ? 0 : open(order);

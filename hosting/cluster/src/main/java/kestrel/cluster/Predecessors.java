@@ -39,7 +39,8 @@ public final class Predecessors {
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
-        places.removeIf(place -> !canPostIn(place));
+        // A folder that is restored where the old one stood has only its own archive there.
+        places.removeIf(place -> place.toAbsolutePath().normalize().startsWith(cluster.path()) || !canPostIn(place));
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
             // The old storage may yet be mounted in the new folder.

@@ -98,6 +98,11 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
+    /** A shard keeps the price levels near the best in pages. Its output is the same, but not its state. */
+    public boolean keepLevelsInPages() {
+        return reach(Rulebook.V0_6);
+    }
+
     /** An order that ends as expired is told why. */
     public boolean giveDetails() {
         return reach(Rulebook.V0_6);

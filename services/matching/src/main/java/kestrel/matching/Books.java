@@ -9,6 +9,7 @@ import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /**
  * The resting orders of a shard's pairs. An order is named by its slot, is found by account and client order id, and
@@ -31,9 +32,9 @@ final class Books {
     private final OwnOrders own;
     private final Levels levels;
 
-    Books(Memory memory) {
+    Books(Memory memory, Rules rules) {
         orders = memory.newTable(FIELDS);
-        levels = new Levels(memory);
+        levels = new Levels(memory, rules);
         own = new OwnOrders(memory.addedIn(Rulebook.V0_6));
     }
 

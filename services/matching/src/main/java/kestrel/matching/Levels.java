@@ -2,46 +2,48 @@ package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /**
  * The price levels of all ladders. A <em>ladder</em> is one side of one pair's book, and a level's <em>rank</em> is
  * its price, negated for bids, so that the lowest rank is the best on either side.
  *
- * <p>A level is found by hashing. Each ladder is also an AVL tree, which is touched only when a level comes or goes.
+ * <p>Levels near the best price are rows of {@link LevelPages}, where they come and go by a bit. Any other is a record of its
+ * own, found by hashing, so scattered prices take no more memory than that. Both kinds are nodes of one {@link LevelTree}, and
+ * no page spans a level that is not in it.
  */
 final class Levels {
-    private static final int QUEUE = 0;
-    private static final int LOTS = 1;
-    private static final int CHILDREN = 2;
-    private static final int HEIGHT = 3;
-    private static final int FIELDS = 4;
+    // A page's node has the page in place of a queue.
+    static final int QUEUE = 0;
+    static final int LOTS = 1;
 
-    private static final int ROOT = 0;
-    private static final int BEST = 1;
-    private static final int LADDER_LOTS = 2;
-    private static final int LADDER_FIELDS = 3;
+    private static final int BEST = LevelTree.ROOT + 1;
+    private static final int LADDER_LOTS = BEST + 1;
 
-    // Where in the field CHILDREN each is. Choosing by a shift spares a descent its unpredictable branches.
-    private static final int LEFT = Integer.SIZE;
-    private static final int RIGHT = 0;
+    /** Added to the ladder in the key of a page's node. */
+    private static final long OF_PAGE = 1L << Integer.SIZE;
 
-    /** More than the height of an AVL tree of as many levels as there can be slots. */
-    private static final int MAX_DEPTH = 48;
+    /** Further than this from the best price, in ticks, a level does not start a page. */
+    private static final int NEAR = 16 * LevelPages.TICKS;
 
-    /** The way down from a root: each node, and the side taken from it. It means nothing between calls. */
-    private final long[] path = new long[MAX_DEPTH];
-
-    private final RecordTable levels;
+    private final RecordTable nodes;
     private final LongArray ladders;
+    private final LevelTree tree;
+    private final LevelPages pages;
+    private final Rules rules;
 
-    Levels(Memory memory) {
-        levels = memory.newTable(FIELDS);
-        ladders = memory.newArray(LADDER_FIELDS);
+    Levels(Memory memory, Rules rules) {
+        this.rules = rules;
+        nodes = memory.newTable(LevelTree.HEIGHT + 1);
+        ladders = memory.newArray(LADDER_LOTS + 1);
+        tree = new LevelTree(nodes, ladders);
+        pages = new LevelPages(memory.addedIn(Rulebook.V0_6));
     }
 
     static int ladder(int pair, Side side) {
@@ -52,9 +54,15 @@ final class Levels {
         return side == Side.BUY ? -price : price;
     }
 
-    /** Its keys are a ladder and a rank. */
+    /** For the levels that are not in pages. Its keys are a ladder and a rank. */
     Lookahead lookahead() {
-        return new Lookahead(levels);
+        return new Lookahead(nodes);
+    }
+
+    /** Where such a level is or would be, if a page spans its rank. */
+    int placeInPage(int ladder, long rank) {
+        int page = pages.find(ladder, rank);
+        return page == NONE ? NONE : LevelPages.levelAt(page, rank);
     }
 
     int pair(int level) {
@@ -66,7 +74,7 @@ final class Levels {
     }
 
     long rank(int level) {
-        return levels.keyB(level);
+        return LevelPages.holds(level) ? pages.rank(level) : nodes.keyB(level);
     }
 
     long price(int level) {
@@ -74,19 +82,23 @@ final class Levels {
     }
 
     int first(int level) {
-        return Halves.high(levels.get(level, QUEUE));
+        return Halves.high(get(level, QUEUE));
     }
 
     int last(int level) {
-        return Halves.low(levels.get(level, QUEUE));
+        return Halves.low(get(level, QUEUE));
     }
 
     void setQueue(int level, int first, int last) {
-        levels.set(level, QUEUE, Halves.of(first, last));
+        if (LevelPages.holds(level)) {
+            pages.set(level, QUEUE, Halves.of(first, last));
+        } else {
+            nodes.set(level, QUEUE, Halves.of(first, last));
+        }
     }
 
     long lots(int level) {
-        return levels.get(level, LOTS);
+        return get(level, LOTS);
     }
 
     long ladderLots(int ladder) {
@@ -94,7 +106,11 @@ final class Levels {
     }
 
     void addLots(int level, long lots) {
-        levels.add(level, LOTS, lots);
+        if (LevelPages.holds(level)) {
+            pages.add(level, LOTS, lots);
+        } else {
+            nodes.add(level, LOTS, lots);
+        }
         ladders.add(ladderOf(level), LADDER_LOTS, lots);
     }
 
@@ -104,174 +120,94 @@ final class Levels {
 
     /** The next worse level of the same ladder, if any. */
     int after(int level) {
-        return right(level) != NONE ? leftmost(right(level)) : after(ladderOf(level), rank(level));
+        return LevelPages.holds(level)
+                ? after(LevelPages.pageOf(level), ladderOf(level), rank(level))
+                : firstOf(tree.next(ladderOf(level), level));
     }
 
     int after(int ladder, long rank) {
-        int found = NONE;
-        int node = root(ladder);
-        while (node != NONE) {
-            if (rank(node) > rank) {
-                found = node;
-                node = left(node);
-            } else {
-                node = right(node);
-            }
-        }
-        return found;
+        return after(pages.find(ladder, rank), ladder, rank);
     }
 
     int find(int ladder, long rank) {
-        return levels.find(ladder, rank);
+        int page = pages.find(ladder, rank);
+        return page == NONE ? nodes.find(ladder, rank) : pages.findLevel(page, rank);
     }
 
     int findOrInsert(int ladder, long rank) {
-        int known = levels.size();
-        int level = levels.findOrInsert(ladder, rank);
-        if (levels.size() == known) {
+        int page = pages.find(ladder, rank);
+        int level = page == NONE ? nodes.find(ladder, rank) : pages.findLevel(page, rank);
+        if (level != NONE) {
             return level;
         }
-        levels.set(level, HEIGHT, 1);
-        rebalance(ladder, descend(ladder, rank, NONE), level);
         int best = best(ladder);
+        if (page == NONE && mayStartPage(ladder, rank, best)) {
+            page = startPage(ladder, rank);
+        }
+        if (page == NONE) {
+            level = nodes.insert(ladder, rank);
+            tree.add(ladder, level);
+        } else {
+            level = pages.addLevel(page, rank);
+        }
         if (best == NONE || rank < rank(best)) {
             ladders.set(ladder, BEST, level);
         }
         return level;
     }
 
+    /** It has no lots left. */
     void remove(int level) {
         int ladder = ladderOf(level);
-        int depth = descend(ladder, rank(level), level);
-        if (right(level) == NONE) {
-            rebalance(ladder, depth, left(level));
-        } else {
-            passToHeir(ladder, depth, level);
+        boolean paged = LevelPages.holds(level);
+        boolean pageStays = paged && pages.removeLevel(level);
+        if (!pageStays) {
+            int node = paged ? pages.end(LevelPages.pageOf(level)) : level;
+            tree.remove(ladder, node);
+            nodes.remove(node);
         }
         if (best(ladder) == level) {
-            ladders.set(ladder, BEST, root(ladder) == NONE ? NONE : leftmost(root(ladder)));
+            ladders.set(ladder, BEST, pageStays ? pages.first(LevelPages.pageOf(level)) : firstOf(tree.first(ladder)));
         }
-        levels.remove(level);
     }
 
     /** The longest path through the ladder's tree. */
     int depth(int ladder) {
-        return height(root(ladder));
+        return tree.depth(ladder);
     }
 
-    /** Fills the path to where a rank is or belongs, and returns its length. */
-    private int descend(int ladder, long rank, int end) {
-        int depth = 0;
-        for (int node = root(ladder); node != end; depth++) {
-            // A ladder's ranks have one sign, so this cannot overflow.
-            int side = (int) ((rank - rank(node)) >> (Long.SIZE - 1)) & LEFT;
-            path[depth] = Halves.of(node, side);
-            node = (int) (levels.get(node, CHILDREN) >>> side);
+    private boolean mayStartPage(int ladder, long rank, int best) {
+        if (!pages.hasRoom() || (best != NONE && rank - rank(best) > NEAR) || !rules.keepLevelsInPages()) {
+            return false;
         }
-        return depth;
+        // A ladder's ranks have one sign, so only the lowest page of bids has no rank before it.
+        long start = LevelPages.startOf(rank);
+        int next = start == Long.MIN_VALUE ? tree.first(ladder) : tree.after(ladder, start - 1);
+        return next == NONE || LevelPages.startOf(nodes.keyB(next)) != start;
     }
 
-    /** Gives the place of the level at the end of the path to the first one in its right subtree. */
-    private void passToHeir(int ladder, int levelDepth, int level) {
-        int depth = levelDepth + 1;
-        int heir = right(level);
-        for (; left(heir) != NONE; heir = left(heir)) {
-            path[depth++] = Halves.of(heir, LEFT);
-        }
-        int orphan = right(heir);
-        levels.set(heir, CHILDREN, levels.get(level, CHILDREN));
-        levels.set(heir, HEIGHT, height(level));
-        path[levelDepth] = Halves.of(heir, RIGHT);
-        if (levelDepth == 0) {
-            ladders.set(ladder, ROOT, heir);
-        } else {
-            levels.set(Halves.high(path[levelDepth - 1]), CHILDREN, childrenWith(path[levelDepth - 1], heir));
-        }
-        rebalance(ladder, depth, orphan);
+    private int startPage(int ladder, long rank) {
+        int node = nodes.insert(ladder | OF_PAGE, LevelPages.startOf(rank));
+        int page = pages.start(ladder, rank, node);
+        nodes.set(node, QUEUE, page);
+        tree.add(ladder, node);
+        return page;
     }
 
-    /** Hangs a subtree at the end of the path. Most changes are absorbed near it, and the nodes above need no write. */
-    private void rebalance(int ladder, int length, int subtree) {
-        int top = subtree;
-        for (int depth = length - 1; depth >= 0; depth--) {
-            int node = Halves.high(path[depth]);
-            int oldHeight = height(node);
-            long children = childrenWith(path[depth], top);
-            top = balance(node, Halves.high(children), Halves.low(children));
-            if (top == node && height(node) == oldHeight) {
-                return;
-            }
-        }
-        ladders.set(ladder, ROOT, top);
+    private int after(int page, int ladder, long rank) {
+        int level = page == NONE ? NONE : pages.after(page, rank);
+        return level != NONE ? level : firstOf(tree.after(ladder, rank));
     }
 
-    private long childrenWith(long step, int child) {
-        int side = Halves.low(step);
-        return (levels.get(Halves.high(step), CHILDREN) & ~(0xFFFF_FFFFL << side)) | (long) child << side;
+    private int firstOf(int node) {
+        return nodes.keyA(node) >= OF_PAGE ? pages.first((int) nodes.get(node, QUEUE)) : node;
     }
 
-    /** Joins two subtrees whose heights differ by at most two, and returns the top of the result. */
-    private int balance(int node, int left, int right) {
-        int leftHeight = height(left);
-        int rightHeight = height(right);
-        return Math.abs(leftHeight - rightHeight) > 1
-                ? rotate(node, left, right, leftHeight > rightHeight)
-                : join(node, left, right, Math.max(leftHeight, rightHeight));
-    }
-
-    private int rotate(int node, int left, int right, boolean leftIsTaller) {
-        if (leftIsTaller) {
-            int outer = left(left);
-            int inner = right(left);
-            return height(outer) >= height(inner)
-                    ? join(left, outer, join(node, inner, right))
-                    : join(inner, join(left, outer, left(inner)), join(node, right(inner), right));
-        }
-        int outer = right(right);
-        int inner = left(right);
-        return height(outer) >= height(inner)
-                ? join(right, join(node, left, inner), outer)
-                : join(inner, join(node, left, left(inner)), join(right, right(inner), outer));
-    }
-
-    private int join(int node, int left, int right) {
-        return join(node, left, right, Math.max(height(left), height(right)));
-    }
-
-    private int join(int node, int left, int right, int heightBelow) {
-        long[] words = levels.edit(node);
-        int at = levels.offset(node);
-        words[at + CHILDREN] = Halves.of(left, right);
-        words[at + HEIGHT] = 1L + heightBelow;
-        return node;
-    }
-
-    private int leftmost(int top) {
-        int node = top;
-        while (left(node) != NONE) {
-            node = left(node);
-        }
-        return node;
+    private long get(int level, int field) {
+        return LevelPages.holds(level) ? pages.get(level, field) : nodes.get(level, field);
     }
 
     private int ladderOf(int level) {
-        return (int) levels.keyA(level);
-    }
-
-    private int root(int ladder) {
-        return (int) ladders.get(ladder, ROOT);
-    }
-
-    private int left(int node) {
-        return Halves.high(levels.get(node, CHILDREN));
-    }
-
-    private int right(int node) {
-        return Halves.low(levels.get(node, CHILDREN));
-    }
-
-    /** Zero for {@code NONE}, whose slot is never written. */
-    private int height(int node) {
-        return (int) levels.get(node, HEIGHT);
+        return LevelPages.holds(level) ? pages.ladder(level) : (int) nodes.keyA(level);
     }
 }

@@ -65,7 +65,7 @@ public final class MatchingMachine implements DerivedMachine {
         this.memory = memory;
         rules = new Rules(memory);
         pairs = new PairRegistry(memory);
-        books = new Books(memory);
+        books = new Books(memory, rules);
         budget = new WorkBudget(rules, tradesPerEntry);
         extras = new Extras(memory);
         limits = new PriceLimits(memory, pairs, rules);

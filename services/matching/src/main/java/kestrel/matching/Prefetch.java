@@ -1,5 +1,7 @@
 package kestrel.matching;
 
+import static kestrel.state.RecordTable.NONE;
+
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.state.Lookahead;
@@ -7,20 +9,30 @@ import kestrel.state.Lookahead;
 /** Gathers what a group of requests will touch in the books, and fetches it in the order that the links allow. */
 final class Prefetch {
     private final Books books;
+    private final Levels levels;
     private final Lookahead newOrders;
     private final Lookahead targets;
     private final Lookahead neighbours;
-    private final Lookahead levels;
+    private final Lookahead loneLevels;
     private final Lookahead notes;
     private boolean anyTracked;
+
+    /** The levels in pages that orders may join. */
+    private final int[] joined = new int[Lookahead.GROUP];
+
+    private int joinedCount;
+
+    /** Keeps the compiler from dropping the loads. */
+    long fetched;
 
     Prefetch(Books books, Extras extras) {
         notes = extras.lookahead();
         this.books = books;
+        levels = books.levels();
         newOrders = books.lookahead();
         targets = books.lookahead();
         neighbours = books.lookahead();
-        levels = books.levels().lookahead();
+        loneLevels = levels.lookahead();
     }
 
     void add(Request request) {
@@ -30,8 +42,7 @@ final class Prefetch {
             targets.addKey(request.account, request.target);
         }
         if (!request.cancels()) {
-            levels.addKey(Levels.ladder(request.pair, request.side), Levels.rank(request.side, request.price));
-            levels.addSlot(books.levels().best(Levels.ladder(request.pair, request.side.opposite())));
+            addLevel(Levels.ladder(request.pair, request.side), Levels.rank(request.side, request.price));
         }
         if (!request.isPlain()) {
             anyTracked = true;
@@ -41,7 +52,7 @@ final class Prefetch {
 
     void fetch() {
         targets.fetchBuckets();
-        levels.fetchBuckets();
+        loneLevels.fetchBuckets();
         newOrders.fetchBuckets();
         if (anyTracked) {
             anyTracked = false;
@@ -49,22 +60,42 @@ final class Prefetch {
             notes.fetchRecords();
             notes.clear();
         }
+        for (int i = 0; i < joinedCount; i++) {
+            neighbours.addSlot(levels.last(joined[i]));
+        }
         targets.fetchRecords();
+        long loaded = 0;
         for (int i = 0; i < targets.slotCount(); i++) {
             int order = targets.slot(i);
-            levels.addSlot(books.level(order));
+            int level = books.level(order);
+            if (LevelPages.holds(level)) {
+                loaded += levels.lots(level);
+            } else {
+                loneLevels.addSlot(level);
+            }
             neighbours.addSlot(books.previous(order));
             neighbours.addSlot(books.next(order));
         }
-        int levelsLeft = levels.slotCount();
-        levels.fetchRecords();
-        for (int i = levelsLeft; i < levels.slotCount(); i++) {
-            neighbours.addSlot(books.levels().last(levels.slot(i)));
+        fetched += loaded;
+        int levelsLeft = loneLevels.slotCount();
+        loneLevels.fetchRecords();
+        for (int i = levelsLeft; i < loneLevels.slotCount(); i++) {
+            neighbours.addSlot(levels.last(loneLevels.slot(i)));
         }
         neighbours.fetchRecords();
         newOrders.clear();
         targets.clear();
         neighbours.clear();
-        levels.clear();
+        loneLevels.clear();
+        joinedCount = 0;
+    }
+
+    private void addLevel(int ladder, long rank) {
+        int level = levels.placeInPage(ladder, rank);
+        if (level != NONE) {
+            joined[joinedCount++] = level;
+        } else {
+            loneLevels.addKey(ladder, rank);
+        }
     }
 }

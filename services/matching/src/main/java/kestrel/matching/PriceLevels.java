@@ -5,6 +5,7 @@ import kestrel.protocol.market.Indication;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.state.Rules;
 
 /** The sums at each price, without the queues, for a copy of the books. A level is a slot, or {@code NONE}. */
 public final class PriceLevels {
@@ -16,7 +17,8 @@ public final class PriceLevels {
     public record Search(Indication indication, long steps) {}
 
     public PriceLevels(Memory memory) {
-        levels = new Levels(memory);
+        // No rules are begun, so every level is a record, whose slot also names its count of orders.
+        levels = new Levels(memory, new Rules(memory));
         orders = memory.newArray();
         search = new PriceSearch(memory, levels);
     }

@@ -34,7 +34,7 @@ public enum Workload {
     AUCTION,
     /** See {@link Crash}. */
     CRASH,
-    /** A harder {@link #CRASH}: in fewer waves, mostly on the busiest pairs, and with small sells behind each. */
+    /** A harder {@link #CRASH}: in fewer waves, with a quarter on one pair, and with small sells behind each. */
     PANIC;
 
     public static Workload parse(String text) {

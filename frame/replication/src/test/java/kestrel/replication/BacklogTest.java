@@ -22,8 +22,8 @@ class BacklogTest {
     void aWaveOfTradesYieldsToAShortQueueUntilItIsFarBehind() {
         long queuedBytes = 100_000;
 
-        assertThat(Backlog.feedbackBytes(50_000, queuedBytes, false)).isLessThan(Backlog.requestBytes(queuedBytes, 0));
-        assertThat(Backlog.feedbackBytes(250_000, queuedBytes, false))
+        assertThat(Backlog.feedbackBytes(550_000, queuedBytes, false)).isLessThan(Backlog.requestBytes(queuedBytes, 0));
+        assertThat(Backlog.feedbackBytes(650_000, queuedBytes, false))
                 .isGreaterThan(2 * Backlog.requestBytes(queuedBytes, 0));
     }
 

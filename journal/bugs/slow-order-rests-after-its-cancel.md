@@ -11,6 +11,9 @@ just as late.
 too, since its `too_late` says the same. Two other marks had the same key, and would now have rejected wrongly. That of a copy which a mass cancel holds back is
 kept under the negated id, since its sender may still place the order. A cancel that finds its order open leaves none.
 
+The first fix ignored the pair, so a cancel that named the wrong one had the order rejected. The simulator found that in two of several hundred fresh
+seeds (829718504176 was one), through the checker's new rule. A mark now counts only on its pair (`aCancelOvertakesOnlyAnOrderOfItsOwnPair`).
+
 We first meant to answer `stale`, which needs no new code. But the FIX server and the checker both read that as "after its deadline".
 
 **Cost.** A program that cancels ids before it uses them gets `overtaken` for an hour. A first copy costs one more lookup.

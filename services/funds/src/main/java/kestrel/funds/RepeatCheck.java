@@ -135,7 +135,7 @@ final class RepeatCheck {
             return null;
         }
         if (!request.resent) {
-            return request.action == Action.NEW && markOf(request.account, request.clientOrderId) != null
+            return request.action == Action.NEW && wasMissed(request.account, request.clientOrderId, request.pair)
                     ? Reason.OVERTAKEN
                     : null;
         }
@@ -187,12 +187,32 @@ final class RepeatCheck {
             // A target that funds does not know may be on its way, or have been refused and be sent again.
             if (request.action != Action.NEW
                     && receipts.lookUp(request.account, request.target) == null
-                    && state.orders.find(request.account, request.target) == RecordTable.NONE
-                    && markOf(request.account, request.target) == null) {
-                mark(from.throttle, request, request.target);
+                    && state.orders.findTarget(request) == RecordTable.NONE
+                    && !wasMissed(request.account, request.target, request.pair)) {
+                markMiss(from.throttle, request);
             }
         }
         precedence.onAccepted(from, request, subject);
+    }
+
+    /** A cancel or replace reaches only its own pair. */
+    private boolean wasMissed(long account, long id, int pair) {
+        Receipt mark = markOf(account, id);
+        return mark != null && (mark.pair() == pair || markOf(account, idOnPair(id, pair)) != null);
+    }
+
+    /** An id's mark has one pair, so a miss on another gets a mark of its own. */
+    private void markMiss(Throttle key, Request cause) {
+        if (markOf(cause.account, cause.target) == null) {
+            mark(key, cause, cause.target);
+        } else {
+            miss.cancel(-cause.account, idOnPair(cause.target, cause.pair), cause.pair, cause.target);
+            keep(key, miss, Receipt.kind(miss, Fate.State.REJECTED, Reason.OVERTAKEN.ordinal()), 0);
+        }
+    }
+
+    private static long idOnPair(long id, int pair) {
+        return (id + (pair + 1L) * 0x9E37_79B9_7F4A_7C15L) | Long.MIN_VALUE;
     }
 
     private @Nullable Receipt markOf(long account, long id) {

@@ -279,6 +279,20 @@ class ResentTest extends Story {
     }
 
     @Test
+    void aCancelOvertakesOnlyAnOrderOfItsOwnPair() {
+        answers(
+                cancel(3, ETH_USD, 1).with(ONCE),
+                cancel(4, ETH_USD, 2).with(ONCE),
+                cancel(5, BTC_USD, 2).with(ONCE));
+        skipSeconds(1);
+        assertThat(answers(
+                        buy(1, BTC_USD, 1, 1).with(ONCE), buy(2, BTC_USD, 1, 1).with(ONCE)))
+                .containsExactly("locked 1", "overtaken");
+        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
+        assertThat(answers(order(6, UNDATED))).containsExactly("locked 1");
+    }
+
+    @Test
     void aCancelThatFoundItsOrderLeavesTheIdFree() {
         answers(buy(1, BTC_USD, 1, 1));
         answers(cancel(2, BTC_USD, 1).with(ONCE));

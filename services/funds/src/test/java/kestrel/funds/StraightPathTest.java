@@ -55,7 +55,10 @@ class StraightPathTest {
             random = new Random(seed);
             int openOrders = seed % 4 == 0 ? 100 : 10_000;
             int balances = seed % 4 == 1 ? 2 * ACCOUNTS + 4 : 100;
-            venue = new FakeVenue(1, new Limits(openOrders, 10, balances, 10, 1 << 16, 10, seed % 4 == 3 ? 10 : 60, 1000, 2_000_000_000));
+            venue = new FakeVenue(
+                    1,
+                    new Limits(
+                            openOrders, 10, balances, 10, 1 << 16, 10, seed % 4 == 3 ? 10 : 60, 1000, 2_000_000_000));
             group = venue.groups.getFirst();
             group.doubtMicros = doubtMicros;
             if (seed % 4 == 2) {

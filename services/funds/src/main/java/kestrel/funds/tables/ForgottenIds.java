@@ -86,7 +86,8 @@ public final class ForgottenIds implements Consumer<Receipt> {
             if (!mayHold(-dropped.account, dropped.clientOrderId)) {
                 strays.insert(-dropped.account, dropped.clientOrderId);
             }
-        } else if (!dropped.isOfCancel() || (dropped.account < 0 && rules.traceEveryReceipt())) {
+        } else if (!dropped.isOfCancel()
+                || (dropped.account < 0 && !dropped.isOfFurtherPair() && rules.traceEveryReceipt())) {
             accounts[count] = Math.abs(dropped.account);
             lookahead.addKey(accounts[count], 0);
             ids[count++] = Math.abs(dropped.clientOrderId);

@@ -95,6 +95,15 @@ public final class Receipt {
         return kind(miss, isStray ? Fate.State.UNKNOWN : Fate.State.DONE, Outcome.TOO_LATE.ordinal());
     }
 
+    /** A mark whose id is a hash, and says nothing of the account's ids. */
+    boolean isOfFurtherPair() {
+        return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal();
+    }
+
+    public int pair() {
+        return (int) (kind >> Integer.SIZE);
+    }
+
     boolean isOfStray() {
         return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.UNKNOWN.ordinal();
     }
@@ -117,7 +126,7 @@ public final class Receipt {
                 state == Fate.State.REJECTED ? Reason.values()[byteOf(kind, 0)] : null,
                 state == Fate.State.DONE ? Outcome.values()[byteOf(kind, 0)] : null,
                 action,
-                (int) (kind >> Integer.SIZE),
+                pair(),
                 Side.values()[byteOf(kind, SIDE_SHIFT)],
                 action == Action.NEW ? 0 : detail,
                 new OrderState("", price, total, action == Action.NEW ? detail : 0, filledValue));

@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** What any release has stored, as {@link ReleaseSample} wrote it, opens whole and trades on. */
 @Timeout(600)
 class ReleasedFoldersTest {
+    /** The sample's account with a timer of an hour. */
+    private static final long TIMED = 22;
+
     private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
 
     private static final List<String> MONEY = List.of("trades", "balances", "orders");
@@ -176,6 +179,9 @@ class ReleasedFoldersTest {
         try (BlockingClient client =
                 BlockingClient.connect(options, Duration.ofMinutes(1), report -> reports.add(report.copy()))) {
             client.sync();
+            assertThat(client.cancelAfter(TIMED, 0, Duration.ofHours(1)))
+                    .as("the timer that send left runs on")
+                    .isTrue();
         }
         assertThat(reports).map(report -> report.event).containsExactly(Event.FILL);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -246,6 +247,24 @@ class WebTradingTest {
             back.send(op("new", order(maker, ++id, "sell", "10", "1", pair, "")));
         } while (back.awaitReport("{'client_order_id':" + id + "}").has("reason"));
         status(maker, 2).is(200, "{'state':'unknown'}");
+    }
+
+    @Test
+    void aRenewalPassesTheOperationsThatWait() throws InterruptedException {
+        Socket stream = web.stream("accounts=none&session=renewer");
+        stream.send("{'op':'cancel_after','account':" + maker + ",'timeout_ms':3600000,'generation':0}");
+        assertHas(stream.next("reply"), "{'generation':1}");
+        post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
+        List<String> settlement = List.of("settlement-0", "settlement-1");
+        venue.cluster().processes().pause(settlement);
+        try {
+            stream.send(Collections.nCopies(300, "{'op':'fills','account':" + maker + "}").toString());
+            stream.send("{'op':'renew_timer','account':" + maker + ",'generation':1}");
+            assertHas(stream.next(), "{'op':'renew_timer','generation':1}");
+        } finally {
+            venue.cluster().processes().resume(settlement);
+            stream.abort();
+        }
     }
 
     @Test

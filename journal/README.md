@@ -17,6 +17,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Time](time.md) | Whose clock counts? |
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
 | [Overload](overload.md) | Who waits when too much arrives? |
+| [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [Failover](failover.md) | Where did it still lose time: at 1,000 machines, with a member out, after a kill? |
 | [The step of the rules](rules-step.md) | How do rules change while old logs still replay? |

@@ -5,8 +5,8 @@ import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -258,7 +258,8 @@ class WebTradingTest {
         List<String> settlement = List.of("settlement-0", "settlement-1");
         venue.cluster().processes().pause(settlement);
         try {
-            stream.send(Collections.nCopies(300, "{'op':'fills','account':" + maker + "}").toString());
+            stream.send(Collections.nCopies(300, "{'op':'fills','account':" + maker + "}")
+                    .toString());
             stream.send("{'op':'renew_timer','account':" + maker + ",'generation':1}");
             assertHas(stream.next(), "{'op':'renew_timer','generation':1}");
         } finally {

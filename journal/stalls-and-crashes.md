@@ -1,0 +1,59 @@
+# Stalls near saturation, and a crash
+
+Times marked *idle* are from a 32-core EPYC that ran nothing else. The rest are from a host at one to four times its cores, where only ratios inside one process count.
+
+## Ordinary takers were paced
+
+**The problem.** At 800,000 requests a second and no fault, 0.5.0 had gaps of 98 and 914 ms. At 1.1 million its p99 was 1,329, 527 and 9 ms, and with `Sweeps` switched off 5, 11 and 17.
+
+**What the estimate does.** Counters in a leader, at 200,000 to 470,000 orders and replaces a second, showed a reach of 2 to 5 times the real trades. In some seconds over half of it came from orders that
+were priced on their own side of the book. The likely cause: the sample catches a `gtc` taker that is still on its way, which then stands for hundreds of resting orders on the wrong side for 200 ms. Every ordinary quote
+"crosses" those, and each was counted anew. No window filled in that run, so the link to the stalls is an inference.
+
+| Option | |
+|---|---|
+| Scale each key's estimates by its real trades | Not built. A key could lower its ratio with orders that trade nothing, and then send thirty sweeps in one message |
+| Count no taker of under 64 lots | Not built. One message of such orders makes 262,000 trades |
+| **A book's takers together count for no more than it holds within their prices** | Kept. It is still an upper bound, so other keys lose nothing. A `fok` is not capped, since a failing one leaves the book as it was |
+
+## A backlog slowed the decider
+
+Behind a backlog, the decider decoded every queued message a second time to find cancels that could go first (10% of its time), and looked each request up in a hash set of those that had (12%).
+
+| Change | Share of the decider's samples, behind a backlog |
+|---|---|
+| The numbers of early cancels are a queue, since their messages come in the same order | 12% before, 0.6% after |
+| The loop finds them, as it already decodes each message to weigh it, and passes on only those. They are decided in prefetched groups | 10% before, 0.3% after. It adds 0.9% to the loop |
+
+The figures before are from steady traffic, and those after from `panic`, including its start. The rate at saturation was not timed on an idle machine. With that path switched off, 0.5.0's had risen by 15 and 25%.
+
+## A crash
+
+`bench --workload panic --warmup 14 --seconds 11` has waves of 125,000 trades. A wave is about 5 MB of results, and the decider needs 150 to 250 ms for it. An entry of 4,096 trades cannot be divided, and takes 3 to 5 ms.
+Three changes were built, and switched by a variable in one commit (`f01b85c7`):
+
+- **Wait.** With a short queue, results yield to requests until they are 600 ms old, and not 200.
+- **Apart.** Requests get a round and a batch of their own before a long entry, and only one such entry is with the machine at a time.
+- **Wider.** A key may have 100,000 possible trades on their way to each shard and 400,000 in all, and not 100,000 in all.
+
+One *idle* run each, with no refusal or violation. Times in ms:
+
+| Changes | Result p50 / p99 | Cancels' p99 | At the p99: deciding, committing, matching, reporting |
+|---|---|---|---|
+| None, while other tenants took 30 s of processor time | 607 / 1,386 | 1,382 | 1,396, 6, 1, 1 |
+| All, likewise | 148 / 725 | 723 | 721, 9, 3, 2 |
+| Wider | 12.8 / 85 | 84 | 64, 9, 2, 10 |
+| Wider, wait | 5.0 / 65 | 62 | 37, 6, 18, 2 |
+| Wait, apart | 3.0 / 63 | 60 | 33, 4, 12, 6 |
+| All | 5.5 / 293 | 291 | 282, 8, 1, 0 |
+
+**Only *wait* was kept.** *Wider* weakens what protects other keys, and showed no gain. *Apart* leaves the decider idle between rounds, and had both the best run and the worst undisturbed one. Both are in `2cf6790b`.
+With all three, `chaos giant-sweep` had waits of 60, 88 and 50 ms on another shard, the same shard and a read, against 46, 90 and 36, in the two disturbed runs.
+
+**The target, 30 ms and 10 for cancels, is missed.** What stands in its way:
+
+- The decider is nearly full during the crash, so any hiccup makes a queue. Past 512 KiB that counts as a flood, results get two to six times the requests' share, and the queue lasts. That probably explains the run at 293 ms. Cheaper trades in funds come first.
+- The busiest pair has a fifth of the requests, and they wait on their shard behind its 20,000 trades. Smaller entries would need a new rule.
+- A connection's results are in one stream, so a quiet pair's wait behind a wave's fills. The sender itself was 6 to 42 ms late at the p99.
+
+**A wrong start.** The workload first had accounts bid on pairs that they did not hold. Each fill then opened a balance, which took 16% of the decider.

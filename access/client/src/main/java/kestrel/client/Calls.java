@@ -289,10 +289,7 @@ final class Calls {
     long step(long nowNanos, Encoder out) {
         while (!open.isEmpty() && open.firstEntry().getValue().deadlineNanos <= nowNanos) {
             Open late = open.firstEntry().getValue();
-            String cause = late.lastRefusal == null ? gateway.describe() : Words.of(late.lastRefusal);
-            remove(late)
-                    .completeExceptionally(
-                            new ClientException(ClientException.TIMED_OUT, "no reply from funds; " + cause));
+            remove(late).completeExceptionally(new ClientException(ClientException.TIMED_OUT, whyLate(late)));
         }
         if (open.isEmpty()) {
             return Agent.IDLE;
@@ -303,6 +300,14 @@ final class Calls {
             due = Math.min(due, makeRoomNanos);
         }
         return Math.min(due, sendUnsent(nowNanos, MAX_IN_FLIGHT, out));
+    }
+
+    private String whyLate(Open late) {
+        if (late.lastRefusal == null) {
+            return "no reply from funds; " + gateway.describe();
+        }
+        return "it was last refused as " + Words.of(late.lastRefusal)
+                + (late.lastRefusal == Reason.RESULTS_PENDING ? ", since a shard or settlement is down or behind" : "");
     }
 
     /** Calls to a partition that is away time out early, if they keep those to another from being sent. */

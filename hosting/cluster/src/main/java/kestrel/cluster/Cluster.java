@@ -116,7 +116,7 @@ public final class Cluster implements AutoCloseable {
                         .formatted(
                                 timeout.toSeconds(),
                                 some(behind),
-                                Stream.concat(states.stream().flatMap(state -> state.waits().stream()), holes.stream())
+                                Stream.concat(states.stream().flatMap(Cluster::obstacles), holes.stream())
                                         .findFirst()
                                         .map(cause -> cause + "; ")
                                         .orElse(""),
@@ -218,6 +218,12 @@ public final class Cluster implements AutoCloseable {
                 .filter(shard -> twins.get(shard).contains(member.name()))
                 .boxed()
                 .toList();
+    }
+
+    private static Stream<String> obstacles(ProcessState state) {
+        return Stream.concat(
+                state.deadEnds().stream().map(service -> state.name() + ": " + service.deadEnd()),
+                state.waits().stream());
     }
 
     /** One copy at a dead end may yet be helped by another. */

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.audit.Survey;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -18,8 +19,15 @@ public final class Asides {
 
     /** Returns once every twin is live again, keeping its input. */
     public static void setAside(Site site, String name) {
-        Wiring wiring = site.survey().wiring();
+        Survey survey = site.survey();
+        Wiring wiring = survey.wiring();
         int shard = shardOf(wiring, name);
+        for (Survey.Copy copy : survey.copies(wiring.service(shard))) {
+            if (!copy.status().deadEnd().isEmpty()) {
+                throw new CommandException("setting it aside would not help: on " + copy.process() + ", "
+                        + copy.status().deadEnd());
+            }
+        }
         Set<Long> stamps = new HashSet<>();
         for (String twin : wiring.twins(shard)) {
             long stamp = haltedAt(site, twin, shard)

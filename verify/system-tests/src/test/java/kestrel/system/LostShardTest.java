@@ -1,0 +1,48 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.client.BlockingClient;
+import kestrel.client.ClientOptions;
+import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class LostShardTest {
+    private static final List<String> TWINS = List.of("matching-0", "matching-1");
+
+    @Test
+    void withBothTwinsLostEachCommandNamesTheCause(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(
+                dir.resolve("k"),
+                "--set=funds_segment_bytes=4096",
+                "--set=snapshot_interval_ms=300",
+                "--set=replace_twin_ms=3600000")) {
+            cluster.upAndFund();
+            while (Stream.of("funds-0", "funds-1", "funds-2")
+                    .anyMatch(member -> cluster.logOf(member, "funds-0").start() == 0)) {
+                cluster.trade(500);
+            }
+            cluster.handle.processes().kill(TWINS);
+            TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin)));
+            cluster.handle.processes().start(List.of("matching-0"));
+            TestCluster.await(() -> cluster.run("status").out().contains("shard-0 stays down"));
+
+            assertThatThrownBy(() -> cluster.handle.start(List.of("matching-0"), Duration.ofSeconds(1)))
+                    .hasMessageContainingAll("not live", "stays down", "restore a backup");
+            assertThat(cluster.run("shard set-aside", "0").err()).contains("shard-0 stays down");
+            ClientOptions options = cluster.folder.clientOptions(cluster.folder.operator(), 0);
+            try (BlockingClient client =
+                    BlockingClient.connect(options.callTimeout(Duration.ofSeconds(10)), Duration.ofMinutes(1), _ -> {})) {
+                assertThatThrownBy(() -> client.fills(1, 10)).hasMessageContaining("a shard or settlement");
+            }
+        }
+    }
+}

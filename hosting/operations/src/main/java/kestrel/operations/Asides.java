@@ -1,9 +1,9 @@
 package kestrel.operations;
 
-import kestrel.audit.Survey;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import kestrel.audit.Survey;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;

@@ -39,8 +39,8 @@ class LostShardTest {
                     .hasMessageContainingAll("not live", "stays down", "restore a backup");
             assertThat(cluster.run("shard set-aside", "0").err()).contains("shard-0 stays down");
             ClientOptions options = cluster.folder.clientOptions(cluster.folder.operator(), 0);
-            try (BlockingClient client =
-                    BlockingClient.connect(options.callTimeout(Duration.ofSeconds(10)), Duration.ofMinutes(1), _ -> {})) {
+            try (BlockingClient client = BlockingClient.connect(
+                    options.callTimeout(Duration.ofSeconds(10)), Duration.ofMinutes(1), _ -> {})) {
                 assertThatThrownBy(() -> client.fills(1, 10)).hasMessageContaining("a shard or settlement");
             }
         }

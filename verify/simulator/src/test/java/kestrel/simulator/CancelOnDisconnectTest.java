@@ -72,6 +72,33 @@ class CancelOnDisconnectTest extends FixScene {
     }
 
     @Test
+    void norTheStartThatFollowsAStop() {
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        List<Boolean> taken = new ArrayList<>();
+        program.get(client -> {
+            var _ = client.cancelOnDisconnect(1, 0, Duration.ZERO);
+            CompletableFuture<Boolean> start = client.cancelOnDisconnect(1, 0, GRACE);
+            taken.add(client.offer(order(1, 1), 0));
+            return start;
+        });
+
+        assertThat(taken).containsExactly(false);
+    }
+
+    @Test
+    void aCancelDoesNotWaitForAFiredTimersChangeThatWaitsForTheRate() {
+        program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        program.useUpCalls();
+        CompletableFuture<Boolean> change = program.ask(client -> client.cancelOnDisconnect(1, 0, GRACE.multipliedBy(2)));
+        run(100);
+        program.host.pause(Duration.ofMillis(1500));
+        run(2000);
+
+        assertThat(program.send(new Request().cancel(2, 3, 0, 1))).isEmpty();
+        assertThat(change).isNotDone();
+    }
+
+    @Test
     void aTimerIsRenewedWhileItsChangeWaitsForTheRate() {
         program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
         program.send(order(1, 1));

@@ -34,4 +34,5 @@ The Java client keeps its two methods, and keeps the generation for its user. It
 A WebSocket whose operations fill the read-ahead is still taken for silent. The gateway cannot see its pongs, and a dead client that had filled it once kept its orders.
 
 **Wrong guesses.** The queued renewal first went through the usual path, which stops the timer until the answer commits. With no answer there was no batch, and the timer never ran again.
+Two gaps were found by reading it again: an order could pass a start that followed a stop, and cancels waited behind the fence for a change that the rate had put off.
 In the checker, a lapsed timer first replaced the account's last mass cancel, which then went unchecked; an existing test caught that.

@@ -146,6 +146,12 @@ final class Calls {
         return add(made, 2 * MAX_OPEN).thenApply(AccountReply.TimerState.class::cast);
     }
 
+    /** Whether the call has been refused, and is being retried. */
+    boolean isPutOff(long id) {
+        Open call = open.get(id);
+        return call != null && call.lastRefusal != null;
+    }
+
     /** Sends another copy of a call that has yet to be answered. */
     void sendAgain(long id) {
         Open call = open.get(id);

@@ -35,6 +35,8 @@ final class Timer {
     private long renewedMillis;
     /** Whether the session was told that its orders are guarded. The timer is then started again whenever it has ended. */
     private boolean guards;
+    /** Whether the last change that was asked for ends that. */
+    private boolean isLeaving;
     /** Whether this client has started it, so that a firing fences this session. */
     private boolean isOwn;
     /** Whether the firm has answered a question since the timer was last seen running. */
@@ -56,6 +58,7 @@ final class Timer {
 
     /** Zero stops it. The result is whether it was running. */
     CompletableFuture<Boolean> set(long millis, boolean renewed, long askedNanos) {
+        isLeaving = !renewed || millis == 0;
         return inTurn(() -> {
             if (renewed && !guards) {
                 // One that an earlier connection left must not fire while the start waits for the key's rate.
@@ -89,8 +92,8 @@ final class Timer {
         guards = false;
     }
 
-    boolean guards() {
-        return guards;
+    boolean goesOnGuarding() {
+        return guards && !isLeaving;
     }
 
     /** A fence does not say which timer has fired. */
@@ -109,7 +112,9 @@ final class Timer {
         if (!guards || isSurelyRunning()) {
             return Timers.Guard.RUNNING;
         }
-        return isRefused ? Timers.Guard.MISSING : Timers.Guard.STARTING;
+        return (isRefused || owner.isPutOff(start) || owner.isPutOff(renewal))
+                ? Timers.Guard.MISSING
+                : Timers.Guard.STARTING;
     }
 
     /** Or {@code Long.MAX_VALUE}, unless it guards the session. */

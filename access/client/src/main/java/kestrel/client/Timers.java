@@ -67,7 +67,7 @@ final class Timers {
                         ? Long.MAX_VALUE
                         : Math.max(1, timeout.toMillis());
         Timer timer = timers.computeIfAbsent(new Id(account, name), _ -> new Timer(account, name, this, whenReady));
-        if (!renewed || millis == 0 || timer.guards()) {
+        if (!renewed || millis == 0 || timer.goesOnGuarding()) {
             return timer.set(millis, renewed, askedNanos);
         }
         arming.merge(account, 1, Integer::sum);
@@ -161,6 +161,10 @@ final class Timers {
 
     void sendAgain(Asked asked) {
         calls.sendAgain(asked.callId);
+    }
+
+    boolean isPutOff(@Nullable Asked asked) {
+        return asked != null && calls.isPutOff(asked.callId);
     }
 
     boolean waitsForRate() {

@@ -89,7 +89,8 @@ class CancelOnDisconnectTest extends FixScene {
     void aCancelDoesNotWaitForAFiredTimersChangeThatWaitsForTheRate() {
         program.get(client -> client.cancelOnDisconnect(1, 0, GRACE));
         program.useUpCalls();
-        CompletableFuture<Boolean> change = program.ask(client -> client.cancelOnDisconnect(1, 0, GRACE.multipliedBy(2)));
+        CompletableFuture<Boolean> change =
+                program.ask(client -> client.cancelOnDisconnect(1, 0, GRACE.multipliedBy(2)));
         run(100);
         program.host.pause(Duration.ofMillis(1500));
         run(2000);

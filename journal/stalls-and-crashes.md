@@ -16,6 +16,9 @@ were priced on their own side of the book. The likely cause: the sample catches 
 | Count no taker of under 64 lots | Not built. One message of such orders makes 262,000 trades |
 | **A book's takers together count for no more than it holds within their prices** | Kept. It is still an upper bound, so other keys lose nothing. A `fok` is not capped, since a failing one leaves the book as it was |
 
+**Its gain is not shown.** Three runs each of `bench --workload steady --rate 900000`, before and after, were spoilt: other tenants took 32 to 163 s of processor time in each. Neither commit held the rate, and they answered
+763,000 to 859,000 and 748,000 to 842,000 a second. No window was ever full, before the change either, so that overload was not the pacing's doing. Only `SweepsTest` shows the change at work.
+
 ## A backlog slowed the decider
 
 Behind a backlog, the decider decoded every queued message a second time to find cancels that could go first (10% of its time), and looked each request up in a hash set of those that had (12%).

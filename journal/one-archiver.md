@@ -16,6 +16,8 @@ segments and from its origin. `LogShipper`, `ShippedScrubber` and `PartingCheck`
 All else is one code: holding the log, the guard against unmounted storage, the routine check, mending from other copies, the audit and the notes.
 The message `READ_SHIPPED` is gone, and so are four methods of `Store.Owner`, for one: `archiveScope`. A standby needs only to give that.
 
+The code is no shorter: about 1,900 lines before and after. What the merge saved went into expiry, copying the record to a new host, and replacing a bucket's objects safely.
+
 Letting the ledger's files grow too would have saved no code, since a bucket needs whole files anyway. It would have cost the rule that a short ledger file is damage.
 
 ## Expiry keeps no state
@@ -39,6 +41,9 @@ Age goes by the lesser of the wall clock and the log's own time, so that one wro
 | Hold the log, and in the end refuse orders | Nothing is lost, as for the ledger | Small storage stops a busy venue |
 
 Real venues get the second. A test cluster writes 3 GB a minute under `bench` at 2 million a second, so it gets the first, and a size of 2 GiB: `archive_funds_bytes`.
+
+Both were run on real processes, with everything on a device of 40 MB. With no size it refused orders with 7% free, and every process stayed live. With a size it took all 1.9 million requests.
+At first it dropped all but its last file when the device ran short, and called the archive failing meanwhile. It now drops the older half.
 
 Where the archive is on the data's device, it pauses with 2 GiB free, and the held logs then had 12 GiB of budget to fill that with. No process held half of the device, so each called itself
 sick and none refused orders. An archive that is out of room now counts as its member's.

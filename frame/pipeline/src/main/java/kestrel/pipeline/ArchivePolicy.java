@@ -62,10 +62,7 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         if (forGood) {
             return null;
         }
-        long mostBytes = tuning.get(Setting.ARCHIVE_FUNDS_BYTES);
-        long bySize = !keepsRecord() || (mostBytes > 0 && !roomy)
-                ? Long.MAX_VALUE
-                : mostBytes > 0 ? files.fileEnd(Long.MAX_VALUE) - mostBytes : -1;
+        long bySize = keepsRecord() ? endOfExcess(files, roomy) : Long.MAX_VALUE;
         List<Long> starts = List.copyOf(files.starts().headSet(backup, true));
         Cursor found = null;
         for (int low = 0, high = starts.size() - 1; low <= high; ) {
@@ -79,6 +76,17 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
             }
         }
         return found;
+    }
+
+    /** A record that has a size gives up its older half to a device that is nearly full. */
+    private long endOfExcess(Segments files, boolean roomy) {
+        long mostBytes = tuning.get(Setting.ARCHIVE_FUNDS_BYTES);
+        if (mostBytes == 0 || files.starts().isEmpty()) {
+            return -1;
+        }
+        long end = files.fileEnd(Long.MAX_VALUE);
+        return end
+                - (roomy ? mostBytes : Math.min(mostBytes, (end - files.starts().first()) / 2));
     }
 
     private static boolean beginsBefore(Segments files, Cursor start, long micros) {

@@ -276,13 +276,16 @@ final class Archiver {
         };
     }
 
-    /** Returns whether the device has room. */
+    /** Returns whether the device has room, or has just been given some, which takes a while to show. */
     private boolean makeRoom(ArchivePolicy policy, boolean isDue) {
         boolean roomy = host.tuning().hasArchiveRoom(archive.freeBytes());
         if (archive.changesFiles() && (isDue || !roomy)) {
             Segments files = archive.segments();
             Cursor kept = policy.keptFrom(files, roomy);
-            archive.dropBefore(files, kept == null ? 0 : kept.position());
+            if (kept != null && files.starts().lower(kept.position()) != null) {
+                archive.dropBefore(files, kept.position());
+                return true;
+            }
         }
         return roomy;
     }

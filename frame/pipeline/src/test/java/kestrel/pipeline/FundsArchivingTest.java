@@ -131,6 +131,19 @@ class FundsArchivingTest {
     }
 
     @Test
+    void withASizeItGivesUpItsOlderHalfToAFullDevice() {
+        rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_BYTES, 1 << 20).with(Setting.DISK_RESERVE_BYTES, 1000));
+        start(false);
+        record(400);
+        trim();
+        ofA.leaveFree(3999);
+        record(3);
+
+        assertThat(first(ofA)).isBetween(a().visible() / 2 - 600, a().visible() / 2);
+        assertThat(vital(Vital.ARCHIVE_FAILING)).isZero();
+    }
+
+    @Test
     void anUpgradedVenueBeginsItsRecordWithWhatItsLogsStillHave() {
         members = NAMES.stream().map(name -> rig.tape(name, Tape.FUNDS)).toList();
         record(200);

@@ -49,7 +49,9 @@ rehearse() {
 
 # A node runs with the JVM options that its cluster folder holds for it.
 choose_jvm_options() {
-  jvm_options=(-XX:+UseParallelGC -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=24g -XX:-UsePerfData)
+  jvm_options=(-XX:+UseParallelGC -XX:MaxRAMPercentage=60 -XX:-UsePerfData)
+  # An audit holds the state of all services, which can be more. A larger heap cannot use the start-up cache.
+  [[ ${1:-} == audit ]] || jvm_options+=(-XX:ErgoHeapSizeLimit=24g)
   [[ ${1:-} == node ]] || return 0
   shift
   local dir='' name=''
@@ -81,7 +83,7 @@ launch() {
     if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
   elif [[ ${jvm_options[0]} == @* && -f $cache.light ]] && grep -qx -e -Dkestrel.light=true "${jvm_options[0]#@}"; then
     jvm_options+=(-XX:AOTCache="$cache.light")
-  elif [[ -f $cache ]]; then
+  elif [[ -f $cache && ${1:-} != audit ]]; then
     jvm_options+=(-XX:AOTCache="$cache")
   fi
   case ${1:-} in

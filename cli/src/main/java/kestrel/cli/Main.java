@@ -52,6 +52,7 @@ import kestrel.log.ForeignDataException;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Release;
 import kestrel.protocol.UnknownFormatException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -167,7 +168,12 @@ public final class Main {
                 return failed(e);
             }
         }
-        int code = parseAndRun(args);
+        int code;
+        try {
+            code = parseAndRun(args);
+        } catch (OutOfMemoryError e) {
+            return failed(e);
+        }
         // PrintStream hides a full disk or a closed pipe.
         return code == 0 && System.out.checkError()
                 ? failed(new CommandException("cannot write " + StandardOutput.NAME + ": it is closed or full"))
@@ -206,7 +212,13 @@ public final class Main {
         return MISUSED;
     }
 
-    private static int failed(Exception e) {
+    static int failed(Throwable e) {
+        if (isOutOfMemory(e)) {
+            System.err.println("kestrel: ran out of memory, with a heap of "
+                    + (Runtime.getRuntime().maxMemory() >> 20)
+                    + " MiB; use a larger machine, or give more with -Xmx in KESTREL_JAVA_OPTIONS");
+            return FAILED;
+        }
         if (e instanceof CompletionException && e.getCause() instanceof Exception cause) {
             return failed(cause);
         }
@@ -222,5 +234,12 @@ public final class Main {
             e.printStackTrace(System.err);
         }
         return FAILED;
+    }
+
+    /** It may have passed through other threads, or through a close that threw the same error again. */
+    private static boolean isOutOfMemory(@Nullable Throwable e) {
+        return e != null
+                && !(e instanceof CommandException)
+                && (e instanceof OutOfMemoryError || isOutOfMemory(e.getCause()));
     }
 }

@@ -37,7 +37,7 @@ public final class JavaCommand {
                 .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
     }
 
-    static List<String> usersOptions() {
+    public static List<String> usersOptions() {
         return Stream.of(
                         System.getenv().getOrDefault("KESTREL_JAVA_OPTIONS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())

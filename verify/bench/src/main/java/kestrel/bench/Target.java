@@ -5,15 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import kestrel.audit.Audit;
-import kestrel.audit.AuditReport;
 import kestrel.audit.Ledger;
 import kestrel.bench.door.Door;
 import kestrel.bench.door.Entrance;
@@ -117,11 +114,6 @@ public final class Target {
 
     /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
     List<String> audit() {
-        AuditReport report = Audit.run(folder().reload().spec());
-        List<String> problems = new ArrayList<>(report.violations());
-        if (report.violationCount() > problems.size()) {
-            problems.add("and " + (report.violationCount() - problems.size()) + " more");
-        }
-        return problems;
+        return ClosingAudit.run(folder());
     }
 }

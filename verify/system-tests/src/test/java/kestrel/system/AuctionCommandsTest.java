@@ -45,7 +45,8 @@ class AuctionCommandsTest {
                     .anyMatch(row -> row.contains(",2,4,done,breaker,A-USD,3,"))
                     .anyMatch(row -> row.contains(",0,0,phase,breaker,A-USD,4,"));
             TestCluster.await(() -> listed().getFirst().equals("auction,1000,60000,86400000"));
-            assertThat(cluster.succeed("status")).contains("A-USD is in an auction: its breaker has paused it until");
+            TestCluster.await(() ->
+                    cluster.succeed("status").contains("A-USD is in an auction: its breaker has paused it until"));
 
             pair("state A-USD open");
             pair("protect A-USD --breaker-bps 0");

@@ -160,6 +160,27 @@ class BackupTest {
     }
 
     @Test
+    void aForcedRecoveryUndoesNothingThatTheArchiveHas() throws IOException {
+        String all;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
+            cluster.upAndFund();
+            cluster.succeed("ready-to-stop", "funds-2");
+            cluster.handle.processes().stop(List.of("funds-2"));
+            cluster.trade(200);
+            cluster.succeed("withdraw", "--batch=wire", "--file=" + oneDollar());
+            all = cluster.succeed("trades");
+            loseDisks(cluster, List.of("funds-0", "funds-1"));
+
+            assertThat(forceRecover(cluster)).as("only the heading").hasSize(1);
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(all).contains("-USD,1,");
+            assertThat(restored.succeed("ledger")).contains("wire");
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
     void aForcedRecoveryListsAmountsInAnAssetAndAPairWhoseListingIsLost() throws IOException {
         Path gold = Files.writeString(files.resolve("gold.csv"), "account,asset,amount\n1,GOLD,2.5\n");
         Path offer = Files.writeString(files.resolve("offer.csv"), """

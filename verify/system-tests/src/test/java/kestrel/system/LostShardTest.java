@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
@@ -35,9 +36,20 @@ class LostShardTest {
             cluster.handle.processes().start(List.of("matching-0"));
             TestCluster.await(() -> cluster.run("status").out().contains("shard-0 stays down"));
 
-            assertThatThrownBy(() -> cluster.handle.start(List.of("matching-0"), Duration.ofSeconds(1)))
-                    .hasMessageContainingAll("not live", "stays down", "restore a backup");
-            assertThat(cluster.run("shard set-aside", "0").err()).contains("shard-0 stays down");
+            // Both learn the cause from a status, for which they wait only briefly.
+            TestCluster.await(() -> {
+                String why = assertThatThrownBy(
+                                () -> cluster.handle.start(List.of("matching-0"), Duration.ofSeconds(1)))
+                        .hasMessageContaining("not live")
+                        .actual()
+                        .toString();
+                return why.contains("stays down") && why.contains("restore a backup");
+            });
+            TestCluster.await(() -> {
+                Invocation refused = cluster.run("shard set-aside", "0");
+                assertThat(refused.code()).isNotZero();
+                return refused.err().contains("shard-0 stays down");
+            });
             ClientOptions options = cluster.folder.clientOptions(cluster.folder.operator(), 0);
             try (BlockingClient client = BlockingClient.connect(
                     options.callTimeout(Duration.ofSeconds(10)), Duration.ofMinutes(1), _ -> {})) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import org.junit.jupiter.api.Test;
@@ -51,8 +52,8 @@ class StopLeaseTest {
 
             // Its keeper, this time.
             loseDuringMaintenance(cluster, "funds-0", "funds-1");
-            TestCluster.await(() -> cluster.succeed("status").contains("funds-0: waiting to hear from funds-1"));
-            assertThat(cluster.succeed("status")).contains("kestrel process replace");
+            TestCluster.await(() -> Stream.of("funds-0: waiting to hear from funds-1", "kestrel process replace")
+                    .allMatch(cluster.succeed("status")::contains));
             ClusterFolder.deleteTree(cluster.folder.dataDir("funds-1"));
             cluster.succeed("process replace", "funds-1", "--host=127.0.0.2");
             cluster.trade(10);

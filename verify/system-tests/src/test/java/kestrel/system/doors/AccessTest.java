@@ -234,15 +234,18 @@ class AccessTest {
     }
 
     private static Verdict verdict(int status) {
-        assertThat(status).isIn(101, 200, 401, 403, 409);
+        assertThat(status).isIn(101, 200, 401, 403);
         return status == 401 ? Verdict.NO_ENTRY : status == 403 ? Verdict.FORBIDDEN : Verdict.ALLOWED;
     }
 
     private static Verdict verdict(String error) {
-        assertThat(error).isIn("", "no_timer", "bad_key", "forbidden");
-        return error.isEmpty() || error.equals("no_timer")
-                ? Verdict.ALLOWED
-                : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
+        assertThat(error).isIn("", "bad_key", "forbidden");
+        return error.isEmpty() ? Verdict.ALLOWED : error.equals("bad_key") ? Verdict.NO_ENTRY : Verdict.FORBIDDEN;
+    }
+
+    /** Each attempt names a new timer, so a renewal that is allowed finds none. */
+    private static boolean foundNoTimer(Op op, JsonNode answer) {
+        return op == Op.RENEW_TIMER && answer.path("error").asString("").equals("no_timer");
     }
 
     private final class Http implements Way {
@@ -255,9 +258,9 @@ class AccessTest {
         public Verdict attempt(Op op, Credential key) {
             String path = op.route.substring(op.route.indexOf('/'));
             try (WebClient web = web(key)) {
-                return verdict(
-                        (op.route.startsWith("POST") ? web.post(path, json(op, "")) : web.get(path + "?" + query(op)))
-                                .status());
+                WebClient.Answer answer =
+                        op.route.startsWith("POST") ? web.post(path, json(op, "")) : web.get(path + "?" + query(op));
+                return foundNoTimer(op, answer.body()) ? Verdict.ALLOWED : verdict(answer.status());
             }
         }
     }
@@ -283,6 +286,9 @@ class AccessTest {
                     answer = socket.next();
                 }
                 socket.abort();
+                if (foundNoTimer(op, answer)) {
+                    return Verdict.ALLOWED;
+                }
                 return verdict(answer.at(answer.has("reports") ? "/reports/0/reason" : "/error")
                         .asString(""));
             }

@@ -125,8 +125,10 @@ class AuctionsTest {
             QuickFix.send(TRADING, sell + "11=low|40=2|38=0.001|44=4");
             expect(heard, "150=0|11=low|636=Y");
             assertThat(field(expect(heard, "35=f|326=21"), 58)).startsWith("breaker pair_seq=5 ends_at_us=");
-            web.get("/v1/depth?pair=" + pair.name())
-                    .is(200, "{'state':'auction','auction':{'phase':'breaker','price':'5'}}");
+            // Market data follows the shard by itself, and may be behind the session.
+            JsonNode paused = Jsons.parse(Jsons.quote("{'state':'auction','auction':{'phase':'breaker','price':'5'}}"));
+            TestVenue.await(
+                    () -> Jsons.has(web.get("/v1/depth?pair=" + pair.name()).body(), paused));
 
             venue.operator().operate(new SetPairState(pair.id(), PairState.OPEN));
             expect(heard, "35=f|326=3|58=uncross pair_seq=6 price=5 volume=0.001");

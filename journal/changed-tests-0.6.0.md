@@ -1,0 +1,42 @@
+# The tests and checkers that changed after 0.5.0
+
+A fault test that is wrong may be replaced only by one as strict, and someone else must check that. A model reviewer that did not write the changes
+read the tests, checkers and planted bugs that have lost or changed lines since 0.5.0. Those that only gained cases, or follow a new name or field, are left out.
+It did not read `replication.pml` or matching's `ReferenceShard`.
+
+## The checker and the simulator
+
+| What | Change | Verdict |
+|---|---|---|
+| A trip's time | It lies between the pair's last event and the notice | With reason: no client sees the piece in which an order stopped. On an idle pair that interval is long, and hides a pause that is too short. `BreakerRulesTest` and `MatchingMachineTest` hold the length exactly |
+| Phases from before a trader connected | They come from the shard's log | As strict: each still needs the operator's command, and must equal what any client heard. That *every* client hears a step is not checked |
+| An order that ends `expired` | It may have tripped the breaker | With reason. The trip is still judged, at the best price that the order crossed |
+| A `fok` at the breaker | `not_fillable` comes before `work_limit` | Right: a `fok` counts only what lies inside |
+| `overtaken` | It needs a cancel or replace, marked once, of that id on that pair | New. It failed two seeds, and the product was mended |
+| `SimProcess` | A turn that waits for a slow disk ends sooner once the disk is cured | The old one was wrong: it stalled a process for 36 s after the fault had ended. While the disk is slow nothing changes |
+| `Trader` | It keeps a checkpoint once it has heard a report | As strict. Reports come once only across a checkpoint, and early checkpoints are now tried too |
+| `Operator`, `Plot`, `FixBooks`, `ModelTest` | Stops under a lease, a drill of timers, totals against the ledger, a learner | Stricter |
+| `RandomHistoriesTest` | It need not reach `BREAKER` or `AUCTION` | As strict for every earlier outcome |
+
+## Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LinkFormatTest` | A snapshot build needs no pin for a new link version | Weaker, with reason: no release speaks that version. Released versions stay pinned, and a release fails without its pin |
+| `TakeoverTest` | The transfer that names no session is gone | With reason: only the 0.4.0 client sent those, and it is refused now |
+| `TimerAnswerTest`, the timers in `RemovalTest`, `PausesTest`, one of `ProxyTest` | Deleted | As strict. Tokens and ages no longer exist, and `DisconnectTimersTest` has each late copy, failover and limit by generation |
+| `LogShipperTest`, one each of `RetentionTest` and `ArchivingTest` | Moved to `FundsArchivingTest` | As strict, and on a real store |
+| Four forced recoveries and one failed archive | They set `archive_funds_days=0` | With reason: the archive would save what they lose. But no test then showed a forced recovery with the default. **Added** one |
+| `AccessTest` | Any 409 or `no_timer` counted as allowed | Weaker without reason. **Narrowed** to a renewal |
+| `FixSessionTest`, the FIX totals, `InputFilesTest` | They had expected the faults that were mended | Stricter |
+| `BacklogTest`, `BucketTest` | They follow a threshold and a number of tries | As strict |
+| `MatchingMachineTest` | Twelve scripts must reach every outcome, where one had to | With reason: there are more outcomes, and the phases too |
+| Four known issues' cases about earlier releases | Deleted | One is fixed. The other three describe what 0.4.0 left behind, and are upgrade steps now |
+
+Refused HTTP orders no longer hold up their key's cancels, but no test in the build shows it.
+
+## New tests that depended on timing
+
+None sleeps, or bounds a latency. Four asserted on a single answer that a busy host can miss, and now wait for it: `LostShardTest` (a status within 250 ms),
+`StopLeaseTest` and `AuctionCommandsTest` (within 1 s), and `AuctionsTest` (market data that can be behind a FIX session). None had been seen to fail.
+The new property tests draw fresh seeds, and passed with 10 to 100 times their tries.

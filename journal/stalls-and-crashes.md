@@ -50,7 +50,7 @@ One *idle* run each, with no refusal or violation. Times in ms:
 | Wait, apart | 3.0 / 63 | 60 | 33, 4, 12, 6 |
 | All | 5.5 / 293 | 291 | 282, 8, 1, 0 |
 
-**Only *wait* was kept.** *Wider* weakens what protects other keys, and showed no gain. *Apart* leaves the decider idle between rounds, and had both the best run and the worst undisturbed one. Both are in `2cf6790b`.
+**Only *wait* was kept,** on the evidence of one pair of runs. It was not timed without the other two. *Wider* weakens what protects other keys, and showed no gain. *Apart* leaves the decider idle between rounds, and had both the best run and the worst undisturbed one. Both are in `2cf6790b`.
 With all three, `chaos giant-sweep` had waits of 60, 88 and 50 ms on another shard, the same shard and a read, against 46, 90 and 36, in the two disturbed runs.
 
 **The target, 30 ms and 10 for cancels, is missed.** What stands in its way:

@@ -80,6 +80,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
+    private final ProcessEnds processEnds = new ProcessEnds();
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private int leastCoresForPartner = LEAST_CORES_FOR_PARTNER;
@@ -189,14 +190,14 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public Worker newWorker(String name) {
-        ThreadWorker worker = new ThreadWorker(this, name);
-        workers.add(worker);
-        return worker;
+        workers.add(new ThreadWorker(this, name, false));
+        return workers.getLast();
     }
 
     @Override
     public Worker newUrgentWorker(String name) {
-        urgentWorkers.add(newWorker(name));
+        workers.add(new ThreadWorker(this, name, true));
+        urgentWorkers.add(workers.getLast());
         return urgentWorkers.getLast();
     }
 
@@ -256,7 +257,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public boolean isEnding(long processId) {
-        return ProcessEnds.hasBegun(processId);
+        return processEnds.hasBegun(processId);
     }
 
     @Override
@@ -277,6 +278,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         }
         closed = true;
         network.close();
+        processEnds.close();
         partners.forEach(PartnerThread::close);
         workers.forEach(ThreadWorker::close);
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);

@@ -1,20 +1,26 @@
 package kestrel.runtime;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.platform.Worker;
 
 /** A worker with a thread of its own, which is never interrupted: that would close the file that it is using. */
 final class ThreadWorker implements Worker {
-    private final EventLoop loop;
-    private final ExecutorService executor;
+    /** Longer than a busy funds log waits between two writes. */
+    private static final long LINGER_NANOS = 500_000;
 
-    ThreadWorker(EventLoop loop, String name) {
+    private final EventLoop loop;
+    private final boolean urgent;
+    private final ThreadPoolExecutor executor;
+
+    ThreadWorker(EventLoop loop, String name, boolean urgent) {
         this.loop = loop;
-        executor = Executors.newSingleThreadExecutor(
+        this.urgent = urgent;
+        executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(name).daemon().factory());
         // Started later, the thread would inherit a core that the loop has to itself.
         executor.execute(() -> {});
@@ -28,6 +34,9 @@ final class ThreadWorker implements Worker {
                 if (loop.isDelivering()) {
                     T result = task.get();
                     loop.post(() -> done.accept(result));
+                    if (urgent && loop.polls()) {
+                        linger();
+                    }
                 }
             } catch (RuntimeException | Error e) {
                 loop.fail(e);
@@ -43,5 +52,17 @@ final class ThreadWorker implements Worker {
 
     void close() {
         executor.close();
+    }
+
+    /**
+     * The next task then needs no waking, and the core is awake when the disk interrupts it. It yields, since other log
+     * writers may share the core.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
+    private void linger() {
+        long untilNanos = System.nanoTime() + LINGER_NANOS;
+        while (executor.getQueue().isEmpty() && System.nanoTime() - untilNanos < 0) {
+            Thread.yield();
+        }
     }
 }

@@ -25,6 +25,16 @@ class GatheringTest {
     }
 
     @Test
+    void atAModerateRateAFewRequestsShareAMessageAndLoneOnesLeaveAlone() {
+        Duration gap = Duration.ofNanos(20_000);
+        offer(11_000, gap);
+        assertThat(messagesFor(1000, gap)).isBetween(250, 450);
+
+        rig.run(5);
+        assertThat(messagesFor(1000, Duration.ofNanos(300_000))).isGreaterThan(990);
+    }
+
+    @Test
     void underALastingLoadRequestsShareMessagesAndTheLastStillLeave() {
         offer(LASTING, BUSY);
 

@@ -204,8 +204,8 @@ final class Sequencer {
                 log.commit() <= lossProvedAfter,
                 "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
         finishRounds();
-        if (partner.hasThread()) {
-            // The machine then works while this thread sends.
+        if (partner.hasThread() && !inbox.isEmpty()) {
+            // The machine then works while this thread sends. Feedback alone can wait until it has.
             feedMachine(nowNanos);
         }
         if (nowNanos >= sealAt() && running.isEmpty()) {

@@ -22,6 +22,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.DiskFile;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Encoder;
+import kestrel.replication.Member;
 import kestrel.replication.Trio;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,39 @@ class ConsensusTest {
                 Trio.NAMES.stream().filter(name -> !name.equals(leader)).toList();
         follower = rest.getFirst();
         other = rest.getLast();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFollowerAtLeisureHearsOfCommitsWithTheNextEntriesOrSoonAfter(boolean atLeisure) {
+        trio.host(other).kill();
+        Mesh puppet = trio.host(other).start(platform -> new Mesh(platform, Trio.SPEC, other));
+        puppet.listen();
+        List<Long> bareNews = new ArrayList<>();
+        puppet.on(MessageType.APPEND, (from, append) -> {
+            long[] fields = LongStream.generate(append::varint).limit(7).toArray();
+            append.i32();
+            if (!append.hasRemaining()) {
+                bareNews.add(Math.max(fields[2], fields[3]));
+            }
+            Encoder reply = from.begin(MessageType.APPENDED).varint(fields[0]).varint(fields[1]);
+            reply.flag(false).varint(fields[6]).flag(false).varint(0).i32(0);
+            reply.flag(false).flag(atLeisure);
+            from.send();
+        });
+        trio.runSeconds(1);
+        bareNews.clear();
+
+        Member leading = trio.member(leader);
+        for (int i = 0; i < 100; i++) {
+            trio.host(leader).post(leading::propose);
+            trio.world.runFor(Duration.ofMillis(1));
+        }
+        assertThat(bareNews.isEmpty()).isEqualTo(atLeisure);
+
+        trio.await(() -> leading.log().log.durable() == leading.log().log.end());
+        trio.world.runFor(Duration.ofMillis(3));
+        assertThat(bareNews).endsWith(leading.log().log.end());
     }
 
     @Test
@@ -260,6 +294,7 @@ class ConsensusTest {
                     .flag(offered.isEmpty())
                     .varint(0)
                     .i32(Cursor.START.chain())
+                    .flag(false)
                     .flag(false);
             from.send();
             offered.add(fields[6]);

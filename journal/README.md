@@ -64,6 +64,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The highest rate](rate.md), [the state machines](state-machine-speed.md), [levels in pages](level-pages.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md) and [after it](matching-threads.md) | What limits the rate? |
 | [Settlement sees less](settlement-sees-less.md) | How does one thread settle for millions of requests a second? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
+| [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md) | How can an absent partition hold up only its own accounts? |

@@ -20,7 +20,12 @@ final class ThreadWorker implements Worker {
     ThreadWorker(EventLoop loop, String name, boolean urgent) {
         this.loop = loop;
         this.urgent = urgent;
-        executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+        executor = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(name).daemon().factory());
         // Started later, the thread would inherit a core that the loop has to itself.
         executor.execute(() -> {});

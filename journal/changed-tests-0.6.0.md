@@ -2,7 +2,6 @@
 
 A fault test that is wrong may be replaced only by one as strict, and someone else must check that. A model reviewer that did not write the changes
 read the tests, checkers and planted bugs that have lost or changed lines since 0.5.0. Those that only gained cases, or follow a new name or field, are left out.
-It did not read `replication.pml` or matching's `ReferenceShard`.
 
 ## The checker and the simulator
 
@@ -16,6 +15,8 @@ It did not read `replication.pml` or matching's `ReferenceShard`.
 | `SimProcess` | A turn that waits for a slow disk ends sooner once the disk is cured | The old one was wrong: it stalled a process for 36 s after the fault had ended. While the disk is slow nothing changes |
 | `Trader` | It keeps a checkpoint once it has heard a report | As strict. Reports come once only across a checkpoint, and early checkpoints are now tried too |
 | `Operator`, `Plot`, `FixBooks`, `ModelTest` | Stops under a lease, a drill of timers, totals against the ledger, a learner | Stricter |
+| `replication.pml`, `ReferenceShard` | Maintenance and a learner; auctions and totals | As strict: every earlier assertion and step remains |
+| `Copy.isSound` | [A copy whose snapshots were deleted is not sound](bugs/simulator-takes-a-copy-with-no-snapshot-for-sound.md) | The reviewer's own change, checked by another model. It gives up only some runs with two bad copies, and requires one more repair |
 | `RandomHistoriesTest` | It need not reach `BREAKER` or `AUCTION` | As strict for every earlier outcome |
 
 ## Tests

@@ -47,6 +47,12 @@ final class Attachment {
     private boolean progressed;
     private long progressNanos;
 
+    /**
+     * How long requests may go unanswered once the attach is confirmed. An attach sends them to the back of their account's queue
+     * in funds, so this doubles each time, or a queue that is longer would never let them through.
+     */
+    private long patienceNanos = STALL_NANOS;
+
     Attachment(int partition, long session, int windowSize, boolean inOrder, long wallMicros) {
         this.inOrder = inOrder;
         this.partition = partition;
@@ -115,6 +121,7 @@ final class Attachment {
 
     void onAnswers() {
         progressed = true;
+        patienceNanos = STALL_NANOS;
     }
 
     /** In a partition that is added while the client has the session, clients keep the rank that they have in its parent. */
@@ -188,7 +195,11 @@ final class Attachment {
             progressed = false;
             progressNanos = nowNanos;
         }
-        boolean attach = attachDue || nowNanos - progressNanos > STALL_NANOS;
+        boolean stalled = nowNanos - progressNanos > (attaching ? STALL_NANOS : patienceNanos);
+        if (stalled && !attaching) {
+            patienceNanos *= 2;
+        }
+        boolean attach = attachDue || stalled;
         if (attach) {
             attachDue = false;
             attaching = true;

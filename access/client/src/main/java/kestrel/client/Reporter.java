@@ -274,6 +274,8 @@ final class Reporter {
             attachment.window.close(slot);
         }
         firstResult = own;
+        // A piece of another request may have had no event to take the mark.
+        continued = false;
         unfinished = true;
         if (!told) {
             answer(Event.ACCEPTED, request, own, tag).locked = request.locked;

@@ -13,6 +13,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.KeyHold;
+import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway's view of a {@link FakeVenue}, which a test can cut or hold back. */
@@ -20,6 +21,8 @@ final class FakeBackend implements Backend {
     private static final long TICK_NANOS = 1_000_000;
 
     private record Parcel(int partition, Encoder bytes) {}
+
+    private record Queued(long dueNanos, Parcel message) {}
 
     final Set<Integer> lostShards = new HashSet<>();
     /** The next message to funds throws. */
@@ -36,6 +39,9 @@ final class FakeBackend implements Backend {
 
     boolean reportsHeld;
     long unsentBytes;
+    /** How long requests wait in funds. Calls pass them. */
+    long queueNanos;
+
     int catchUpStreams;
     int forwarded;
 
@@ -47,6 +53,8 @@ final class FakeBackend implements Backend {
     private final FakeVenue venue;
     private Supplier<BitSet> reached = BitSet::new;
     private final ArrayDeque<Parcel> replies = new ArrayDeque<>();
+    private final ArrayDeque<Queued> queued = new ArrayDeque<>();
+    private long latestNanos;
     private Object origin = new Object();
     private boolean leaderChanged;
     private @Nullable Venue heard;
@@ -108,9 +116,19 @@ final class FakeBackend implements Backend {
             throw new IllegalStateException("a bug");
         }
         forwarded++;
-        if (reachesFunds(partition)) {
-            venue.onMessage(origin, partition, Decoder.of(message.toArray()))
-                    .forEach(reply -> replies.add(new Parcel(partition, reply)));
+        Decoder in = Decoder.of(message.toArray());
+        new Envelope().read(in);
+        if (queueNanos > 0 && RequestRun.isNext(in)) {
+            queued.add(new Queued(latestNanos + queueNanos, new Parcel(partition, new Encoder().raw(message))));
+        } else {
+            deliver(new Parcel(partition, message));
+        }
+    }
+
+    private void deliver(Parcel message) {
+        if (reachesFunds(message.partition)) {
+            venue.onMessage(origin, message.partition, Decoder.of(message.bytes.toArray()))
+                    .forEach(reply -> replies.add(new Parcel(message.partition, reply)));
         }
     }
 
@@ -132,6 +150,10 @@ final class FakeBackend implements Backend {
 
     @Override
     public long step(long nowNanos) {
+        latestNanos = nowNanos;
+        while (!queued.isEmpty() && queued.element().dueNanos <= nowNanos) {
+            deliver(queued.remove().message);
+        }
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
             KeyHold.write(Envelope.keyTagOf(heldKey), hold);

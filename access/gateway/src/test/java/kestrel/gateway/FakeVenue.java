@@ -341,7 +341,7 @@ final class FakeVenue {
         return stamp;
     }
 
-    private void append(int lane, Encoder entry) {
+    void append(int lane, Encoder entry) {
         ShardLog log = logs.get(lane);
         stamp += Stamp.at(10);
         log.lastStamp = stamp;

@@ -16,8 +16,10 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
@@ -29,6 +31,34 @@ import org.junit.jupiter.api.Test;
 /** Requests, answers and calls, from the client library through a gateway. */
 class SessionTest {
     private final Rig rig = new Rig();
+
+    @Test
+    void aRequestGetsThroughAQueueThatIsLongerThanTheClientsPatience() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].queueNanos = 7_000_000_000L;
+
+        user.send(buy(1, 1, 0));
+
+        user.finish();
+        assertThat(user.story()).containsExactly("1 accepted", "1 resting");
+    }
+
+    /** As when an order has tripped the breaker, and spends an entry on joining the auction. */
+    @Test
+    void aPieceWithNoEventDoesNotMarkAnotherRequestAsContinued() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        Encoder piece = new Encoder();
+        ResultWriter results = new ResultWriter().wrap(piece);
+        results.continued(buy(1, 1, 0), 1);
+        results.putOff(true);
+        rig.venue.append(0, piece);
+        rig.run(50);
+
+        user.send(buy(1, 2, 1));
+
+        user.finish();
+        assertThat(user.of(Event.RESTING)).singleElement().matches(resting -> !resting.continued);
+    }
 
     @Test
     void aTradeIsReportedToBothSidesWithEveryColumn() {

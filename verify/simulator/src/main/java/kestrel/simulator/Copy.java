@@ -71,7 +71,8 @@ record Copy(String service, Machine machine) {
             for (long number : folder.numbers(".snapshot")) {
                 SnapshotFile.verify(folder, folder.numbered(number, ".snapshot"));
             }
-            // A process does not know at once that its snapshots have been deleted, and upstream has trimmed up to them.
+            // A process does not know at once that its snapshots have been deleted, and upstream has trimmed up to
+            // them.
             return status.snapshots().isEmpty()
                     ? status.start() == 0
                     : !folder.numbers(".snapshot").isEmpty();

@@ -27,7 +27,34 @@ Estimated, since the processor's counters were not available. For a request of t
 
 That is 1 GB a second at 3 million requests, so bandwidth is no limit. The prototype took a little over twice this floor.
 
-RESULTS
+## What was kept
+
+On a crowded Zen 5, where a ratio is good to about 4%. Each row is that change alone, as a share of the row before, averaged over batches of 1,000 and 100. The first four are from the first rig.
+
+| | Leader | Follower | Commit |
+|---|---|---|---|
+| Small arrays are read without their directory, and a table is its rows, with no object between | 0.98 | 0.98 | 66f06a20 |
+| An ending order's row is resolved once. One partition keeps no note of unanswered requests | 0.96 | 0.98 | 2bc758ae |
+| Searches try the slot that the lookahead found. Credits are fetched ahead, and a small table of stakes is not | 0.96 | 0.95 | 7ff3069a |
+| The straight path | 0.93 | 0.97, which is noise | 93dc5657 |
+| All four, by either rig | 0.83 | 0.90 | |
+
+Against 0.5.0, at commit bc96cd7a, with a new seed. This release's new rules had cost the leader up to 4% before this work:
+
+| | Leader | Follower | Matching |
+|---|---|---|---|
+| `default`, batches of 1,000 | 0.84 | 0.91 | 1.12 |
+| `default`, batches of 100 | 0.86 | 0.91 | 1.14 |
+| `heavy-trading` | 0.83 | 0.83 | 1.12 |
+| `one-pair` | 0.84 | 0.95 | 0.99 |
+
+Matching was as slow before this work. **The aim of 330 ns was missed.** In the host's quietest run the leader took 362 ns, down from 435, and a follower 294, down from 328. Under heavy trading both take over twice that.
+
+## Larger chunks
+
+Each read loads its chunk's length, which in a large table is a miss of its own. Commit 71bc0927 has chunks of 1 MiB, of which the first starts at 64 rows and doubles, so a small array also takes 512 bytes in place of 256 KiB.
+Commits 0a57b1b6 and 7396b940 fetch an order's earlier fills and a follower's credits ahead. They are on the branch `funds-chunks`. A rough version with chunks of 2 MiB gave the leader 0.91 to 0.96, and settlement 0.86 to 0.91. The real one
+gave the leader 1.00 to 1.06 on a host that was too busy to tell. They were not kept, since they let a row move, and had not been through the simulator.
 
 ## Why the tables are not one array each
 
@@ -68,7 +95,7 @@ On a crowded host, where a ratio is good to about 4%:
 
 ## Wrong guesses
 
-- That flat storage gains by sparing the load of each chunk's length. Chunks of 4 MiB spare nearly all of those misses, and gave 0.97. Most of it must be the ten instructions of the directory.
+- That flat storage gains by sparing the load of each chunk's length. Chunks of 4 MiB spare nearly all of those misses, and gave 0.97. Most of it is probably the ten instructions of the directory.
 - That the small arrays were a large part of `LongArray`'s share. Making them flat gave almost nothing.
 
 ## What limits it now

@@ -52,17 +52,17 @@ class EndToEndTest {
                         0,1,new,3,X-USD,sell,limit,gtc,11,1000,
                         """))
                 .containsExactlyInAnyOrder(
-                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,",
-                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,",
-                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,",
-                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,");
+                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,,",
+                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,,",
+                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,,",
+                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,,");
         // The maker's fill belongs in this file's reports too, though its account is on another connection.
         assertThat(send("0,2,new,1,X-USD,buy,limit,ioc,11,4,\n", "--connections=2"))
                 .containsExactlyInAnyOrder(
-                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,",
-                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0",
-                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0",
-                        "2,1,done,filled,X-USD,2,buy,,,,,,,");
+                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,,",
+                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0,",
+                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0,",
+                        "2,1,done,filled,X-USD,2,buy,,,,,,,,");
         List<String> balances = balances();
         assertThat(balances).contains("1,X,96,90,6", "1,USD,42,42,0", "2,USD,958,958,0", "2,X,3.96,3.96,0");
         assertThat(balances).contains("0,X,0.04,0.04,0");
@@ -78,7 +78,7 @@ class EndToEndTest {
         assertThat(balances()).containsExactlyInAnyOrderElementsOf(balances);
         assertThat(succeed("orders")).isEqualTo(orders);
         assertThat(send("0,2,new,2,X-USD,buy,limit,ioc,11,1,\n"))
-                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0");
+                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0,");
 
         assertThat(run("node", "funds-0").err()).contains("is held by another process");
         succeed("down");

@@ -29,37 +29,37 @@ That is 1 GB a second at 3 million requests, so bandwidth is no limit. The proto
 
 ## What was kept
 
-On a crowded Zen 5, where a ratio is good to about 4%. Each row is that change alone, as a share of the row before, averaged over batches of 1,000 and 100. The first four are from the first rig.
+On an idle EPYC, as medians of three runs with new seeds, which differed by about 2%. Each row is that change alone, as a share of the time before it, on the default traffic in batches of 1,000 and of 100.
 
 | | Leader | Follower | Commit |
 |---|---|---|---|
-| Small arrays are read without their directory, and a table is its rows, with no object between | 0.98 | 0.98 | 66f06a20 |
-| An ending order's row is resolved once. One partition keeps no note of unanswered requests | 0.96 | 0.98 | 2bc758ae |
-| Searches try the slot that the lookahead found. Credits are fetched ahead, and a small table of stakes is not | 0.96 | 0.95 | 7ff3069a |
-| The straight path | 0.93 | 0.97, which is noise | 93dc5657 |
-| All four, by either rig | 0.83 | 0.90 | |
+| Small arrays are read without their directory, and a table is its rows, with no object between | 0.97, 0.99 | 0.98, 0.98 | 66f06a20 |
+| An ending order's row is resolved once. One partition keeps no note of unanswered requests | 0.95, 0.94 | 0.98, 0.99 | 2bc758ae |
+| Searches try the slot that the lookahead found. Credits are fetched ahead, and a small table of stakes is not | 0.93, 0.95 | 0.91, 0.91 | 7ff3069a |
+| The straight path | 0.92, 0.92 | 1.00, 1.00 | 93dc5657 |
+| All four | 0.79, 0.81 | 0.87, 0.88 | |
 
-Against 0.5.0, at commit bc96cd7a, with a new seed. This release's new rules had cost the leader up to 4% before this work:
+Nanoseconds a request in the same runs, for 0.5.0 and for commit bc96cd7a. This release's new rules had cost funds 2 to 3% before this work, and matching 6 to 11%.
 
 | | Leader | Follower | Matching |
 |---|---|---|---|
-| `default`, batches of 1,000 | 0.84 | 0.91 | 1.12 |
-| `default`, batches of 100 | 0.86 | 0.91 | 1.14 |
-| `heavy-trading` | 0.83 | 0.83 | 1.12 |
-| `one-pair` | 0.84 | 0.95 | 0.99 |
+| `default`, batches of 1,000 | 542, 437 | 373, 331 | 452, 471 |
+| `default`, batches of 100 | 582, 480 | 417, 378 | 688, 696 |
+| `heavy-trading` | 1,081, 858 | 846, 741 | 589, 621 |
+| `one-pair` | 502, 425 | 331, 301 | 362, 373 |
 
-Matching was as slow before this work. **The aim of 330 ns was missed.** In the host's quietest run the leader took 362 ns, down from 435, and a follower 294, down from 328. Under heavy trading both take over twice that.
+**The aim of 330 ns was missed.** Only a follower comes near it, in large batches. None of this was timed alone in a running cluster.
 
 ## Larger chunks
 
 Each read loads its chunk's length, which in a large table is a miss of its own. Commit 71bc0927 has chunks of 1 MiB, of which the first starts at 64 rows and doubles, so a small array also takes 512 bytes in place of 256 KiB.
-Commits 0a57b1b6 and 7396b940 fetch an order's earlier fills and a follower's credits ahead. They are on the branch `funds-chunks`. A rough version with chunks of 2 MiB gave the leader 0.91 to 0.96, and settlement 0.86 to 0.91. The real one
-gave the leader 1.00 to 1.06 on a host that was too busy to tell. They were not kept, since they let a row move, and had not been through the simulator.
+Commits 0a57b1b6 and 7396b940 fetch an order's earlier fills and a follower's credits ahead. They are on the branch `funds-chunks`. On the idle host the chunks gave the leader, a follower and matching 0.98 each, and settlement 0.93.
+The two fetches gave nothing, and nor did groups of 256. They were not kept: the chunks let a row move, which is a trap for code that holds one, and 2% does not pay for that. On a crowded host a rough version had seemed to give 0.91.
 
 ## Why the tables are not one array each
 
 That was the plan, so we first measured what it could give: one array for each table, grown by copying, with no snapshots (commit 4c6679e9). On a crowded host the leader took 0.82 to 0.87 of the time, and matching 0.85 to 0.92.
-Rows alone gave 0.88 for the leader, and the index alone 0.94 to 0.96. So flat storage is about a third of the prototype's gain. We found no way to have it within the constraints:
+The index alone gave 0.94 to 0.96 there. Rows alone gave 0.88, and on the idle host 0.92. So flat storage is at most a third of the prototype's gain. We found no way to have it within the constraints:
 
 | Way | Why not |
 |---|---|
@@ -89,7 +89,7 @@ On a crowded host, where a ratio is good to about 4%:
 | Option | Leader, follower, matching | |
 |---|---|---|
 | Varints a word at a time, by shifts | 1.02, 1.03, 1.02 | Commit d978b315 |
-| The same by `Long.compress` and `expand` | 0.96, 1.00, 0.96 | Commit 3033af69. Decoding feedback took 0.88. Not kept, since those are long loops in quickly compiled code and on processors that lack the instructions |
+| The same by `Long.compress` and `expand` | 0.96, 1.00, 0.96 | Commit 3033af69. Decoding feedback took 0.88. On the idle host the leader took 0.98. Not kept, since those are long loops in quickly compiled code and on processors that lack the instructions |
 | Funds' own copies of the pairs, side by side | 1.01, 1.01 | The first rig had made this look worth 10% |
 | One short loop for each line of a row, in the lookahead | 1.00, 0.99, 1.00 | |
 

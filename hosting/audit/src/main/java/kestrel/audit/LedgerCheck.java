@@ -135,7 +135,7 @@ final class LedgerCheck {
         }
         if (OperationCheck.knowsAtOnce(stamp)) {
             findings.add("ledger: account " + transfer.account + " withdrew while it was frozen");
-        } else {
+        } else if (!operations.isStillHearing(stamp)) {
             findings.doubt(stamp, () -> "a withdrawal of account " + transfer.account);
         }
     }
@@ -187,7 +187,8 @@ final class LedgerCheck {
         breaches.forEach(breach -> report(listed, trade, breach));
         if (breaches.isEmpty()
                 && (earliest < stamp || !knew)
-                && !breaches(listed, trade, stamp, true).isEmpty()) {
+                && !breaches(listed, trade, stamp, true).isEmpty()
+                && (OperationCheck.knowsAtOnce(stamp) || !operations.isStillHearing(stamp))) {
             findings.doubt(stamp, () -> name(listed, trade));
         }
     }

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** Holds the ledger to what operators did: their keys, the terms that they set, their freezes and their reversals. */
 final class OperationCheck {
 
+    /** A leader looks for a new version of the venue several times a second. */
+    private static final long HEARING_MICROS = 2_000_000;
+
     private record Reversal(ReverseTrade claimed, long stamp) {}
 
     private final Findings findings;
@@ -47,6 +50,9 @@ final class OperationCheck {
     private final Map<Integer, Long> heldFrom = new HashMap<>();
 
     private final Map<Integer, Long> broughtBack = new HashMap<>();
+    /** By partition, its first record that the operations so far would have stopped. */
+    private final Map<Integer, Long> unheardSince = new HashMap<>();
+
     private long version;
     private boolean onePartition;
 
@@ -69,6 +75,7 @@ final class OperationCheck {
             report(done, "follows version " + version);
         }
         version = done.venueVersion();
+        unheardSince.clear();
         if (revoked.contains(done.keyId())) {
             report(done, "was made with a revoked key");
         }
@@ -108,6 +115,15 @@ final class OperationCheck {
     /** Other partitions hear of a halt or a freeze a moment later, so only the batches of partition 0 are held to its stamp. */
     static boolean knowsAtOnce(long stamp) {
         return Stamp.partition(stamp) == 0;
+    }
+
+    /**
+     * Whether another partition's record is in the moment that it takes to hear of the latest operation. That runs from its first
+     * record to need the excuse, since a partition that was away hears only once it is back.
+     */
+    boolean isStillHearing(long stamp) {
+        long first = unheardSince.computeIfAbsent(Stamp.partition(stamp), _ -> stamp);
+        return Stamp.micros(stamp) - Stamp.micros(first) <= HEARING_MICROS;
     }
 
     /** Whether it has been, without a break, since before a stamp. */

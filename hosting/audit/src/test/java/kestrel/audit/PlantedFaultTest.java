@@ -376,22 +376,27 @@ class PlantedFaultTest {
     }
 
     @Test
-    void tradesThatAnotherPartitionAcceptedAfterAHaltAreInDoubt() {
-        Doctored evidence = ledger(log -> {
+    void anotherPartitionHasAMomentToHearOfAHaltAndItsLaterTradesAreInDoubt() {
+        Function<Long, Doctored> lasting = micros -> ledger(log -> {
             int first = firstTrades(log);
-            log.subList(first + 1, log.size()).clear();
-            Doctored.Entry real = log.removeLast();
+            Doctored.Entry trades = log.get(first);
+            // It may have been away for an hour.
+            long back = Stamp.micros(trades.stamp()) + 3_600_000_000L;
+            for (int i = first; i < log.size(); i++) {
+                long stamp = Stamp.next(0, back + i + (i == first ? 0 : micros), 1);
+                log.set(i, new Doctored.Entry(stamp, log.get(i).payload(), log.get(i).cursor()));
+            }
             Encoder terms = new Encoder();
             LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);
             TestVenue.LISTING.pairs().forEach(pair -> halts.pair(pair.withState(PairState.HALTED)));
-            log.add(new Doctored.Entry(real.stamp(), terms, real.cursor()));
-            log.add(new Doctored.Entry(Stamp.next(real.stamp(), 0, 1), real.payload(), real.cursor()));
+            log.add(first, new Doctored.Entry(trades.stamp(), terms, trades.cursor()));
         });
 
-        AuditReport report = checkLedger(evidence, 2);
+        AuditReport slow = checkLedger(lasting.apply(3_000_000L), 2);
 
-        assertThat(report.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
-        assertThat(report.doubtful()).isPositive().isEqualTo(report.trades());
+        assertThat(checkLedger(lasting.apply(500_000L), 2).passed()).isTrue();
+        assertThat(slow.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
+        assertThat(slow.doubtful()).isPositive().isLessThan(slow.trades());
     }
 
     @Test

@@ -1,6 +1,7 @@
 # Partitions that do not stall each other
 
-**Decision:** pending the timings.
+**Decision: A, an order log.** It is chosen for isolation, and not for speed. On small machines B was not clearly ahead, and it is the larger change. At ten partitions A's worst median was 19 ms, against 26 for today's shape at the
+same pace of links and 41 as released. At three it gains nothing, and on one host it costs about 1.4 ms. [The timings](#the-timings) are at the end.
 
 Statements about today's code were checked in 0.5.0 (`c11d53da`). Nothing below is built in the product yet.
 
@@ -79,7 +80,7 @@ All are under `Rulebook.V0_6`, and appear only in venues of several partitions.
 | Receipt | Lane `lanes()` of each order entry | S |
 | `AWAY`, `BACK` | An order entry of its own: the body, and a slice for each shard | The partition. `BACK` follows the last batch that was late |
 | Source added | The body of the entry that orders a fork | The new partition, and the cursor at which its log starts |
-| `LATE` | In front of a slice | O − S, in milliseconds, if that is over 100 |
+| `LATE` | In front of a slice | O − S, in milliseconds, for a source that is away or over a second behind the others |
 | `GUARD` | A slice for each shard, when an account's shortest timeout changes | The account, and that timeout or zero. Renewals are not logged |
 | `HANDOVER` | Each slice of one batch of each old partition | Nothing. The lanes read no more of that log |
 | Outcomes | Shards' logs | `too_late_to_match`, `pair_not_open`; a `Removal` for an absent partition |
@@ -93,11 +94,11 @@ The order machine's state is a few numbers for each source: its last S, whether 
 |---|---|
 | **Reads.** `Barriers` waits until a shard's watermark reaches the barrier's S. A fill that was told before the read may have O > S, if another partition's clock is ahead | The barrier takes the O of its batch, from the receipt. That batch is ordered after all that was committed there when the read came. `requestWatermark` then only asks for a seal, since every batch is ordered. A read costs a commit more |
 | **A deposit taken twice.** `BatchKeeper.search` reads the ledger through `stampFloor() + 1`, to get past a retirement. The retirement's O may be later | It reads through the O of the batch that holds it |
-| **Cursors.** `ReadProgress` gives `stampFloor()` as the transfer lane's stamp, and `Horizon` calls a client's cursor false if it is ahead of that | It gives the barrier's O. `ReadPlaces` and `FillsAllowed` use the floor as a place to start or stop, and must each be checked the same way: the last O heard of is the safe value for a start |
+| **Cursors.** `ReadProgress` gives `stampFloor()` as the transfer lane's stamp, and `Horizon` calls a client's cursor false if it is ahead of that | It gives the barrier's O. `FillsAllowed` stays right, since its floor is read after a barrier, and is past every result taken. `ReadPlaces` gives a place to start from, which becomes the last O heard of |
 | **Tools.** `ToldStamp` and `Survey.committedStamp` take the partitions' stamps, and `Inspector.demand` lifts idle ones | A told result is in the order log, so its members alone answer `ASK_LAST_STAMP`, and `trades` works while a partition is away. A told *transfer* may be unordered, so each partition that answers also gives its last S, and the tool waits for that receipt. Only tools still send `DEMAND` |
 | **Listings.** Partition 1 accepts an order on a pair whose listing is committed in partition 0, and not ordered yet | A partition takes a version of the venue only once it has the receipt of partition 0's batch. Gateways may know earlier, which `VenueLag` already turns into `not_ready`. As a check, the order leader holds back a batch whose `Reliance.FIRST` it has not ordered; the first batches of a new venue wait in the same way |
 | **An operator's "done".** A halt is done when every partition has committed it. Orders from before it may be ordered later | `VenueEcho` waits for the receipt. An absent partition counts as having taken it once `AWAY` is ordered, since all that it sends later is `LATE` |
-| **Late orders.** An acknowledged order may be ordered an hour late | A shard ends a new order or a replace in a slice that is over a second `LATE`, untraded, as `too_late_to_match`. Cancels, removals and transfers always apply. Shards also hold each order to its pair's state, which they already know, so a halt is exact, and the audit can check what it now has to leave in doubt. An order that was acknowledged while the *order log* was away is not late: its leader adds `LATE` only for a source that is away, or that is that far behind the others |
+| **Late orders.** An acknowledged order may be ordered an hour late | A shard ends a new order or a replace in a slice that is `LATE` by over a second, untraded, as `too_late_to_match`. Cancels, removals and transfers always apply. Shards also hold each order to its pair's state, which they already know, so a halt is exact, and the audit can check what it now has to leave in doubt. An order that was acknowledged while the *order log* was away is not late: its leader adds `LATE` only for a source that is away, or that is that far behind the others |
 | **`valid_until`** is judged by funds, and a second's lateness could pass it | It is already so for a shard that restarts. The manual says that a request which was accepted in time stands |
 | **`RESUME`.** Only the partition of an entry's stamp sends it (`EffectWriter`), so a dead one was thought to strand the others' requests | By reading, it does not. Any slice makes a shard go on, and the entry then has *that* slice's partition, which resumes in its turn. So each partition with a request in the queue has a chain of its own. Only the dead one's own sweep rests until the next slice, and nothing can trade past it. `AWAY` takes the low byte of a present partition, so that its work is resumed. The simulator must show both |
 | **`couldServe`** and `Newcomer` test that a log's last stamp has its own partition | They are for partitions. The order member has no such test, so it must not be a `Replica` with flags |
@@ -121,8 +122,8 @@ The order leader logs `AWAY` when a source has had no leader, or has not answere
 - Due orders end as expired ones do (`Expiries`): a request first clears those in its way, and the rest go a few in each entry, within `WorkBudget`. So none trades after that time, and nobody waits for a scan of the books.
 - Other orders rest. Their owners chose that, and their money is locked.
 
-When the partition returns it takes those results like any others. Its timers start afresh, as after any election, so a client may find its orders ended by a timer that it is told still runs. The removal's reason says why.
-The simpler rule is that the partition fires every timer whose timeout has passed since `AWAY`, which it reads in the receipts. Take that one.
+When the partition returns it takes those results like any others. It also fires every timer whose timeout has passed since `AWAY`, which it reads in the receipts. Starting them afresh, as after an election, would tell a client
+that its timer still runs when its orders have gone.
 
 | Not chosen | Why |
 |---|---|
@@ -158,7 +159,7 @@ Each step lands by itself. Until step 6 only the simulator and tests can make an
 
 | Step | What | Shown by |
 |---|---|---|
-| 1 | Split `Replica` into what any member of a replicated log does and what a funds partition adds | The existing tests |
+| 1 | Split `Replica` into what any member of a replicated log does and what a funds partition adds. `LogPlayer`, `VenuePublisher` and `VenuePlanner` are out already. The hand-over, the archive, the fence and `Triage` are still to be shared | The existing tests |
 | 2 | `Role.ORDER`; the order member, its machine and `Orderer`; the stream of slices without bodies; pins; `Wiring` | The simulator, with failovers of the order leader. Planted bugs: a doubled batch, a skipped one |
 | 3 | Receipts: `Barriers`, `BatchKeeper`, `ReadProgress`, `VenueEcho`, taking a venue, passing a result's stamp, back-pressure | The simulator with wrong clocks. Planted: a barrier on S |
 | 4 | `ToldStamp`, `Survey`, the audit; backup, restore, `Salvage` | System tests, with a partition that is behind at the cut |
@@ -166,7 +167,9 @@ Each step lands by itself. Until step 6 only the simulator and tests can make an
 | 6 | `HANDOVER`; splits; `init` and opening make the group. Delete `DEMAND` between partitions, the head start, `ToldResults`, `LaneReaders` and `MARK_NANOS` | Every release's folders and backups, with a kill at each step |
 | 7 | FIX sessions by account; `chaos lose-partition` and `lose-zone`; leaders spread over zones; the pace of links | The promise check, and timings on separate machines |
 
-Steps 3 and 4 can go side by side, and 5 beside both.
+Steps 3 and 4 can go side by side, and 5 beside both. The prototype's `Orderer`, `Receipts` and its changes to `Barriers` and `Wiring` are a start for steps 2 and 3.
+
+Leaders crowd into one zone because `Election` breaks a tie by the lowest index, and `init` gives every partition its zones in the same order. Rotate the tie by the partition's number; all three members must agree on it.
 
 ## The question for separate machines
 
@@ -176,3 +179,92 @@ Written before any was borrowed. Loopback is never paced, and a packet there cos
 
 The smallest cluster that answers it has one machine for each process of ten partitions, since processes that share a machine do not pace the links between them: 33 for funds, 10 gateways, 10 for matching, 2 for settlement, 10 generators and
 a checker. Three partitions use 25 of the same machines, and the others are let go first.
+
+## The prototypes
+
+Both are on top of 0.5.0, and neither is in the tree. `--set shape=0`, `1` or `2` picks today's merge, A or B in the second commit, and its `verify/shapes/time-shape` runs them.
+
+| | Commit | Lines | What it is |
+|---|---|---|---|
+| A | `f2165889` | 630 | The order group on the real consensus, with receipts for reads, pins and trimming. No late orders, `AWAY`, splits, backups or archive of the order log |
+| B | `2c8d53b6` | 90 more | A partition's leader submits whole, uncommitted batches to that group, and answers once it has them. No grants or fence. Its own followers, fed every 8 ms, stand in for the standby |
+
+So B is an estimate. Its central group does not feed standbys or run partition 0, which flatters it. Its guests still write and copy a log, which does not.
+
+## The timings
+
+Each figure is p50 / p99 in ms, the worst of each over three runs that alternated, with the default traffic and new seeds. Every run that finished was checked to the end, audit included, with no violation and no refusal.
+
+### One idle host of 32 cores
+
+600,000 a second, 200,000 accounts, 6 s after 10 s of warm-up, with no polling and no warm-up at the start.
+
+| Partitions | | Today | A | B |
+|---|---|---|---|---|
+| 3 | Ack | 2.8 / 12 | 3.4 / 16 | 2.2 / 7.9 |
+| 3 | Result | 4.7 / 59 | 6.2 / 40 | **2.5 / 9.1** |
+| 10 | Result | 40 / 108 | 35 / 124 | 13 / 53, in one run of three |
+
+B is clearly ahead here: one commit, and four groups' syncs no longer queue on one disk. With ten partitions the host was saturated. B's other two runs there gave no figures within 100 s, and the cause was not found. A change of leader, which
+its prototype cannot survive, is the guess.
+
+### Separate machines
+
+Virtual machines of 4 cores with TLS, about 2 ms apart there and back, through a tunnel that uses their cores. Their speeds vary up to twofold. 2 million accounts, 12 s after 14 s of warm-up, which is too short for a headline.
+`failure_timeout_ms` and `slow_margin_ms` were 1,000 for all shapes, and no leader changed. Funds paced its links as for one partition, and the rest as for two. It took 162 core-hours.
+
+| Partitions, rate | | Today | A | B |
+|---|---|---|---|---|
+| 3, 1 M/s | Ack | 9.4 / 49 | 13.1 / 53 | 13.4 / 36 |
+| | Result | 19.8 / 73 | 20.3 / 65 | 17.5 / 52 |
+| | Each run's result | 19.8 / 73; 14.2 / 35; 14.9 / 52 | 16.9 / 45; 20.3 / 65; 16.1 / 54 | 15.2 / 52; 13.6 / 33; 17.5 / 43 |
+| 10, 2 M/s | Ack | 12.5 / 41 | 11.0 / 67 | 17.4 / 116 |
+| | Result | 25.9 / 63 | **19.2** / 80 | 20.0 / 117 |
+| | Each run's result | 22.5 / 63; 25.9 / 58; 23.4 / 58 | 18.1 / 37; 19.2 / 80; 18.9 / 49 | 14.4 / 45; 20.0 / 117; 19.5 / 67 |
+| | TCP segments a second into a matching machine; a funds leader | 40,000; 40,000 | 17,000; 25,000 | 16,000; 19,000 |
+| | A matching machine's cores in use, at the median | 54 to 61% | 34 to 50% | 37 to 49% |
+| | The central leader: segments out; cores in use | | 78,000; 56 to 66% | 100,000; 57 to 62% |
+
+The seeds, run by run. With three: today 418014283, 389739895, 296325856; A 50467139, 907440772, 384094718; B 459895673, 188898345, 378536110. With ten: today 123757603, 978301721, 924269000; A 608883592, 760631506, 916029519;
+B 802454118, 517763901, 296256905.
+
+At three partitions the shapes lie within each other's spread. At ten, only A's lower median against today's is outside it. No difference in a p99 is.
+
+**The pace of links matters more than the shape.** With ten partitions, in single runs:
+
+| Funds; the rest are paced as for | Today | A |
+|---|---|---|
+| 10; 10, as released | 41.1 / 76, checked | Not run |
+| 1; 10 | Not run | 28.9 / 57, unchecked |
+| 2; 2 | 20.4 / 59, unchecked | Not run |
+| 1; 2 | 22.5 to 25.9 | 18.1 to 19.2 |
+
+`Pacer.paceFor` was set for 6 million a second, where the full pace [collapsed](scaling-out.md). At 2 million it doubles the median for nothing. It should follow a process's load, and not the number of partitions.
+
+### Isolation
+
+Three partitions on one crowded host, at 30,000 a second, checked, one run each. All three members of one partition were paused for 10 s.
+
+| | Today | A |
+|---|---|---|
+| Results a second meanwhile | 0 | 20,800, which is the other two partitions' share |
+| The longest gap that ended meanwhile | None ended | 60 ms |
+
+Later in A's run the order log's leader was killed. The longest gap was 199 ms, and nothing was doubled or lost.
+
+## Why A
+
+- Isolation is the requirement, and both give it.
+- Where several partitions are used, on separate machines, B's median was 14% better with three and no better with ten. Its acknowledgement was no faster, and slower with ten.
+- B's clear lead is on one host, where one partition is the better layout, and pays nothing under either design.
+- A keeps each partition's log, stamps, snapshots and failover as they are. B changes all four, and old folders with them.
+
+**What it costs:** three machines more, a commit more before each result and each read, and a central leader that was already over half busy at 2 million a second. Its highest rate was not measured. If it limits the rate,
+pace its sources' links first, since its work is packets.
+
+### Wrong guesses
+
+- That the links' number was most of the 42 ms. Most of it was the pace chosen for them.
+- That one committed input would bring ten partitions near one's 6 to 8 ms. Each matching process still writes to every gateway and every funds leader, and neither design changes that.
+- That new stamps would break `Feedback.isDue`. A leader need only pass a waiting result's stamp.
+- That a dead partition's missing `RESUME` strands others' requests. By reading, it does not.

@@ -384,7 +384,10 @@ class PlantedFaultTest {
             long back = Stamp.micros(trades.stamp()) + 3_600_000_000L;
             for (int i = first; i < log.size(); i++) {
                 long stamp = Stamp.next(0, back + i + (i == first ? 0 : micros), 1);
-                log.set(i, new Doctored.Entry(stamp, log.get(i).payload(), log.get(i).cursor()));
+                log.set(
+                        i,
+                        new Doctored.Entry(
+                                stamp, log.get(i).payload(), log.get(i).cursor()));
             }
             Encoder terms = new Encoder();
             LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         description = {
             "Prints one order's history as CSV, from its request to its postings.",
             "Its trades and postings are kept for good, and the rest for 30 days by default.",
-            "--from and --to say which of the archived requests to search."
+            "--from and --to say how much of a long archive to search."
         })
 public final class HistoryCommand implements Runnable {
     @Mixin
@@ -67,17 +67,18 @@ public final class HistoryCommand implements Runnable {
             return "cannot tell whether account %d had an order %d: none traded, and %s"
                     .formatted(account, order, missingRequests(found));
         }
-        return "account %d has no order %d%s%s; a rejected request leaves no history"
-                .formatted(
-                        account,
-                        order,
-                        pairName == null ? "" : " on " + pairName,
-                        period.isGiven() ? " in that period" : "");
+        if (found.leavesOutRequests()) {
+            return "cannot tell whether account %d had an order %d: no request for it lies in that period; widen it"
+                    .formatted(account, order);
+        }
+        return "account %d has no order %d%s; a rejected request leaves no history"
+                .formatted(account, order, pairName == null ? "" : " on " + pairName);
     }
 
     private static void tellWhatIsLeftOut(OrderHistory found) {
         if (found.leavesOutRequests()) {
-            Progress.say("some of the order's requests may be missing here; --from searches the archive for them");
+            Progress.say(
+                    "not all of the archive was searched, so requests under this id may be missing; --from and --to say how much to search");
         }
         if (found.lacksResults()) {
             Progress.say("some resting or done rows are missing, since the archive lacks what they follow from");

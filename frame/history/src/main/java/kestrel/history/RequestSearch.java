@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import kestrel.log.Entry;
+import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
@@ -42,10 +43,15 @@ public final class RequestSearch {
         while (slice.hasNext()) {
             if (slice.next() == LaneRecord.REQUEST
                     && slice.request.account == search.owner()
-                    && slice.request.order() == search.id()) {
+                    && hasId(slice.request, search.id())) {
                 action.accept(slice.request);
             }
         }
+    }
+
+    private static boolean hasId(Request request, long id) {
+        boolean isAmendment = request.action == Action.CANCEL || request.action == Action.REPLACE;
+        return request.order() == id || (isAmendment && request.clientOrderId == id);
     }
 
     Page run() {

@@ -28,6 +28,16 @@ record ArchivedRequests(List<Page.Found> slices, long unknownBefore) {
         return new ArchivedRequests(slices, unknownBefore);
     }
 
+    /** About how much the funds logs have ever held, together. */
+    static long logBytes(History.Moment now, Search search) {
+        Search end = search.between(Long.MAX_VALUE, Long.MAX_VALUE);
+        long bytes = 0;
+        for (int partition = 0; partition < now.listing().partitions(); partition++) {
+            bytes += now.fundsPage(partition, 0, end).reached();
+        }
+        return bytes;
+    }
+
     /** Members can have archives of their own, so each is asked for what those before it lacked. */
     private static ArchivedRequests findIn(History.Moment now, int partition, Search search, Progress progress) {
         TreeMap<Long, List<Page.Found>> byStamp = new TreeMap<>();

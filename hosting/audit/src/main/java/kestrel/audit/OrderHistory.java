@@ -78,6 +78,9 @@ public final class OrderHistory {
     /** Some seconds' reading. The ledger has answered at once for an order that traded, so more is read only on request. */
     private static final long UNASKED_BYTES = 2L << 30;
 
+    /** Funds logs up to this long are searched whole, whatever else is known, since that takes a few seconds. */
+    private static final long SEARCHED_BYTES = 512L << 20;
+
     private final long account;
     private final long order;
     private final @Nullable Pair pair;
@@ -89,6 +92,7 @@ public final class OrderHistory {
     private final Search search;
     private long unknownBefore;
     private boolean hasRows;
+    private boolean hasFirstRequest;
     private boolean lacksResults;
     private boolean leavesOutRequests;
 
@@ -102,7 +106,7 @@ public final class OrderHistory {
     /**
      * Without a pair, it looks in every shard, since the id may have been used again on any.
      *
-     * @param period narrows the search of the funds logs, which reads all that they hold. With null, they are searched only if
+     * @param period narrows the search of long funds logs, which reads all that they hold. With null, those are searched only if
      *     nothing else shows the order's terms
      */
     public static OrderHistory find(
@@ -133,14 +137,19 @@ public final class OrderHistory {
 
     private void addOldRequests(History.Moment now, @Nullable UnaryOperator<Search> period) {
         pieces.stream().filter(piece -> piece.source == Source.SHARD).forEach(this::noteResults);
-        if (period == null && hasFirstRequest()) {
-            return;
-        }
-        if (period == null && !trades.isEmpty()) {
-            replayAroundTrades(now);
-            return;
-        }
+        // Only a search shows an id that was used before, or a request that came after the order's end.
+        boolean isShort = ArchivedRequests.logBytes(now, search) <= SEARCHED_BYTES;
         Search wanted = period == null ? search : period.apply(search);
+        wanted = isShort ? search : wanted;
+        leavesOutRequests = !isShort && period != null;
+        if (!isShort && period == null && (hasFirstRequest || !trades.isEmpty())) {
+            leavesOutRequests = true;
+            if (!hasFirstRequest) {
+                replayAroundTrades(now);
+            }
+            return;
+        }
+        long toStamp = wanted.toStamp();
         ArchivedRequests archived = ArchivedRequests.find(now, wanted);
         unknownBefore = archived.unknownBefore();
         Map<Integer, Map<RequestId, Long>> stampsByShard = new TreeMap<>();
@@ -157,7 +166,7 @@ public final class OrderHistory {
         stampsByShard.forEach((shard, stamps) -> {
             try {
                 long first = Collections.min(stamps.values());
-                ShardReplay replay = new ShardReplay(now, shard, first, wanted.toStamp(), Long.MAX_VALUE);
+                ShardReplay replay = new ShardReplay(now, shard, first, toStamp, Long.MAX_VALUE);
                 replay(replay, shard, _ -> inShardLogs.containsAll(stamps.keySet()));
                 lacksResults |= !inShardLogs.containsAll(stamps.keySet());
             } catch (ShardReplay.Missing _) {
@@ -174,14 +183,9 @@ public final class OrderHistory {
                 ShardReplay replay = new ShardReplay(now, shard, stamps.getMin(), Long.MAX_VALUE, UNASKED_BYTES);
                 replay(replay, shard, stamp -> stamp >= stamps.getMax());
             } catch (ShardReplay.Missing _) {
-                leavesOutRequests = true;
+                lacksResults = true;
             }
         });
-        leavesOutRequests |= !hasFirstRequest();
-    }
-
-    private boolean hasFirstRequest() {
-        return inShardLogs.stream().anyMatch(request -> request.action == Action.NEW);
     }
 
     /** Goes on until the order has ended, at a stamp that the test accepts. */
@@ -216,7 +220,9 @@ public final class OrderHistory {
     private void noteResults(Piece piece) {
         forEachResult(piece, (kind, result) -> {
             hasRows = true;
-            if (kind == LaneRecord.REQUEST) {
+            hasFirstRequest |= kind == LaneRecord.REQUEST && result.request.action == Action.NEW;
+            // A cancel or replace that is asked for by its own id shows only by its end.
+            if (result.request.account == account) {
                 inShardLogs.add(new RequestId(result.request));
             }
         });
@@ -232,7 +238,7 @@ public final class OrderHistory {
         return lacksResults;
     }
 
-    /** Whether it traded, and has requests that only a search of the funds logs could find. */
+    /** Whether part of the archive has not been searched for its requests. */
     public boolean leavesOutRequests() {
         return leavesOutRequests;
     }

@@ -32,7 +32,7 @@ class OrderRecordTest {
             cluster.trade(300);
             cluster.succeed("partition add");
             send(cluster, "1,replace,900005,BTC-USD,,,,2,1,900001", "1,cancel,900006,BTC-USD,,,,,,900001");
-            send(cluster, "1,cancel,900007,ETH-USD,,,,,,900003");
+            send(cluster, "1,cancel,900007,ETH-USD,,,,,,900003", "1,cancel,900008,ETH-USD,,,,,,900003");
             List<String> whenNew = histories(cluster);
             assertThat(whenNew).allMatch(rows -> rows.contains(",new,") && rows.contains(",done,"));
             long logged = cluster.logOf("funds-0", "funds-0").end();
@@ -41,7 +41,12 @@ class OrderRecordTest {
             assertThat(histories(cluster)).isEqualTo(whenNew);
             assertThat(history(cluster, 900001).output()).isEqualTo(whenNew.getFirst());
             assertThat(history(cluster, 900003).output()).isEqualTo(whenNew.getLast());
-            assertThat(history(cluster, 900001, "--from=2100-01-01").err()).contains("no order 900001 in that period");
+            assertThat(history(cluster, 900001, "--from=2100-01-01").output()).isEqualTo(whenNew.getFirst());
+            assertThat(history(cluster, 900006).output()).contains(",done,applied,");
+            send(cluster, "1,new,900001,BTC-USD,buy,limit,ioc,3,1,");
+            assertThat(history(cluster, 900001).output())
+                    .startsWith(whenNew.getFirst())
+                    .contains(",ioc,3,1,");
             assertThat(history(cluster, 900009).err()).contains("has no order 900009");
 
             cluster.succeed("down");
@@ -49,7 +54,7 @@ class OrderRecordTest {
             cluster.succeed("up");
             Invocation traded = history(cluster, 900003);
             assertThat(traded.output()).contains(",terms,", ",fill,");
-            assertThat(traded.err()).contains("--from searches the archive");
+            assertThat(traded.err()).contains("does not have all requests before");
             Invocation expired = history(cluster, 900002);
             assertThat(expired.code()).isEqualTo(1);
             assertThat(expired.err()).contains("cannot tell whether", "does not have all requests before 20");

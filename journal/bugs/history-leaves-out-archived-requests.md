@@ -1,0 +1,14 @@
+# `history` left out requests that the archive had
+
+**Found by** a model tester that had not written the code, on real processes. No release had it.
+
+**How it showed.** Once the shard's log was trimmed, an earlier order under a reused id was left out in silence, and so was a cancel that came too late. A cancel that was asked for by its own id was denied,
+as was an order that had been placed before `--from`.
+
+**Cause.** To be quick, the archive was not searched if the shard's log or the ledger showed the order. And the search knew a cancel only by its target.
+
+**Fix.** Funds logs under 512 MiB are always searched whole. Beyond that, an answer from part of the archive says so, and denies nothing. A cancel or replace is found by its own id too.
+
+**Test.** `OrderRecordTest`. No test has a log beyond that size.
+
+**Cost.** Up to a few seconds for each `history`. A long archive needs an index to do better.

@@ -3,6 +3,7 @@ package kestrel.cli.operate;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.util.Map;
 import kestrel.cli.input.PairTerms;
 import kestrel.cli.options.Arguments;
@@ -10,6 +11,7 @@ import kestrel.cli.output.CsvOutput;
 import kestrel.client.Amount;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;
@@ -300,8 +302,14 @@ public final class PairCommand {
         }
 
         private Map<String, Long> pauses() {
-            try (Cluster cluster = new Cluster(dir.open())) {
-                return cluster.auctions(cluster.folder().names());
+            ClusterFolder folder = dir.open();
+            if (!Files.exists(folder.credentialFile("cluster"))) {
+                System.err.println("breakers' pauses are not shown, since " + folder.credentialFile("cluster")
+                        + " is missing; /v1/depth has them");
+                return Map.of();
+            }
+            try (Cluster cluster = new Cluster(folder)) {
+                return cluster.auctions(folder.names());
             }
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
@@ -59,6 +60,13 @@ class AuctionCommandsTest {
             }
             assertThat(listed().getFirst()).isEqualTo("open,0,0,0");
             cluster.succeed("audit");
+
+            Path desk =
+                    Files.createDirectories(temp.resolve("desk/credentials")).getParent();
+            for (String file : List.of("cluster.toml", "credentials/operator.toml")) {
+                Files.copy(dir.resolve(file), desk.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+            assertThat(Invocation.of("pair", "list", "--dir=" + desk).output()).isEqualTo(pair("list"));
         }
     }
 

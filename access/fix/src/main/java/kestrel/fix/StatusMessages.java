@@ -3,9 +3,12 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityTradingStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.HashMap;
+import java.util.Map;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
@@ -16,13 +19,14 @@ final class StatusMessages {
     static final String GAP_CLOSED = "gap_closed";
     static final String CURSOR_EXPIRED = "cursor_expired";
 
-    private StatusMessages() {}
+    /** By pair, the end of each breaker's pause that the session has been told of. A pair's terms do not show it. */
+    private final Map<Integer, Long> pauseEndsMicros = new HashMap<>();
 
     static PlainMessage news(String headline, String text) {
         return withText(new PlainMessage(FIX44MsgTypes.News), headline, text);
     }
 
-    static PlainMessage of(Notice notice, Markets markets) {
+    PlainMessage of(Notice notice, Markets markets) {
         return switch (notice) {
             case Notice.PairChanged changed -> securityStatus(changed);
             case Notice.PhaseChanged changed -> securityStatus(changed, markets);
@@ -37,9 +41,12 @@ final class StatusMessages {
         };
     }
 
-    private static PlainMessage securityStatus(Notice.PairChanged changed) {
+    private PlainMessage securityStatus(Notice.PairChanged changed) {
         Pair pair = changed.pair();
-        int status = switch (pair.state()) {
+        boolean paused = changed.change() != Notice.Change.STATE
+                && changed.timeMicros() < pauseEndsMicros.getOrDefault(pair.id(), 0L);
+        PairState state = paused ? Phase.BREAKER.shown(pair.state()) : pair.state();
+        int status = switch (state) {
             case OPEN ->
                 changed.change() == Notice.Change.STATE
                         ? SecurityTradingStatusValues.Resume
@@ -55,14 +62,19 @@ final class StatusMessages {
                 .putTime(FIX44Tags.TransactTime, changed.timeMicros())
                 .put(
                         FIX44Tags.Text,
-                        Words.of(changed.change()) + " state=" + Words.of(pair.state())
+                        Words.of(changed.change()) + " state=" + Words.of(state)
                                 + " maker_fee_bps=" + pair.makerFeeBps()
                                 + " taker_fee_bps=" + pair.takerFeeBps());
     }
 
-    private static PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
+    private PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
         PhaseChange change = changed.change();
         int pair = change.pair();
+        if (change.kind() == PhaseChange.Kind.BREAKER) {
+            pauseEndsMicros.put(pair, change.endsAtMicros());
+        } else if (change.kind() != PhaseChange.Kind.REFERENCE) {
+            pauseEndsMicros.remove(pair);
+        }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
             case SUSPENDED -> SecurityTradingStatusValues.TradingHalt;

@@ -41,6 +41,7 @@ final class VenueSession implements ReportListener {
     final Rejects rejects;
     final WriteAhead writeAhead;
     final FenceQuestions fenceQuestions;
+    private final StatusMessages statuses = new StatusMessages();
     private final SessionContext context;
     private final DoorThread thread;
     private final Logon logon;
@@ -240,7 +241,7 @@ final class VenueSession implements ReportListener {
 
     @Override
     public void onNotice(Notice notice) {
-        store.send(StatusMessages.of(notice, client().markets()));
+        store.send(statuses.of(notice, client().markets()));
     }
 
     @Override

@@ -129,6 +129,8 @@ class AuctionsTest {
             JsonNode paused = Jsons.parse(Jsons.quote("{'state':'auction','auction':{'phase':'breaker','price':'5'}}"));
             TestVenue.await(
                     () -> Jsons.has(web.get("/v1/depth?pair=" + pair.name()).body(), paused));
+            guard(pair, A_DAY - 1);
+            assertThat(field(expect(heard, "35=f|326=21"), 58)).startsWith("terms state=auction");
 
             venue.operator().operate(new SetPairState(pair.id(), PairState.OPEN));
             expect(heard, "35=f|326=3|58=uncross pair_seq=6 price=5 volume=0.001");

@@ -61,8 +61,8 @@ class AuctionCommandsTest {
             assertThat(listed().getFirst()).isEqualTo("open,0,0,0");
             cluster.succeed("audit");
 
-            Path desk =
-                    Files.createDirectories(temp.resolve("desk/credentials")).getParent();
+            Path desk = temp.resolve("desk");
+            Files.createDirectories(desk.resolve("credentials"));
             for (String file : List.of("cluster.toml", "credentials/operator.toml")) {
                 Files.copy(dir.resolve(file), desk.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
             }

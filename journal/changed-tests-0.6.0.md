@@ -30,6 +30,8 @@ read the tests, checkers and planted bugs that have lost or changed lines since 
 | Four forced recoveries and one failed archive | They set `archive_funds_days=0` | With reason: the archive would save what they lose. But no test then showed a forced recovery with the default. **Added** one |
 | `AccessTest` | Any 409 or `no_timer` counted as allowed | Weaker without reason. **Narrowed** to a renewal |
 | `FixSessionTest`, the FIX totals, `InputFilesTest` | They had expected the faults that were mended | Stricter |
+| `PlantedFaultTest` | Another partition's trades just after a halt are no longer in doubt | Weaker, with reason: a plain halt had left the audit of a sound cluster unable to pass. It still doubts those that go on for 3 s |
+| `OrderRecordTest` | `history` finds an order whatever the period, if the archive is short | As strict, with more cases |
 | `BacklogTest`, `BucketTest` | They follow a threshold and a number of tries | As strict |
 | `MatchingMachineTest` | Twelve scripts must reach every outcome, where one had to | With reason: there are more outcomes, and the phases too |
 | Four known issues' cases about earlier releases | Deleted | One is fixed. The other three describe what 0.4.0 left behind, and are upgrade steps now |

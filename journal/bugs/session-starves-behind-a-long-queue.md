@@ -10,3 +10,6 @@ join the back of the queue. The other two had requests near its head, so they ke
 Funds could instead keep a request's place across attaches. That would also save the first lost turns, but a displaced client's requests would then stay in the queue.
 
 **Test.** `SessionTest.aRequestGetsThroughAQueueThatIsLongerThanTheClientsPatience`, which fails without the fix. The seed passes with it.
+
+**Still open.** With the fix, 1 of 300 fresh seeds of that kind ended alike: 399651306626, at `0733a783`, left a session with 256 requests unanswered. Its queue was not traced.
+It probably grows faster than the wait does, and funds refuses nothing for a queue's length.

@@ -111,7 +111,7 @@ final class Mender {
             onTrimmed(Cursor.read(answer));
         } else {
             block.read(answer);
-            repairOr(follows(), this::doWithoutPeers);
+            repairOr(true, this::doWithoutPeers);
         }
     }
 
@@ -144,7 +144,7 @@ final class Mender {
         }
         lookAtHomeAt = nowNanos + PATIENCE_NANOS;
         long at = position;
-        Consumer<Boolean> use = found -> repairOr(found && follows(), this::doWithoutCopies);
+        Consumer<Boolean> use = found -> repairOr(found, this::doWithoutCopies);
         host.snapshotWorker.submit(() -> store.tail.read(at, block), found -> {
             // A new copy's log is one hole from zero on, which is not to be filled with the whole archive.
             boolean isNew = at == 0 && log.missingBytes() > 2L * log.options().segmentBytes();
@@ -205,10 +205,11 @@ final class Mender {
         return known == null || block.chainAt(position) == known.chain();
     }
 
-    private void repairOr(boolean usable, Runnable otherwise) {
+    /** The log may have been closed while the block was read, and the position is then forgotten. */
+    private void repairOr(boolean found, Runnable otherwise) {
         if (isClosed()) {
             fail();
-        } else if (usable) {
+        } else if (found && follows()) {
             repair();
         } else {
             otherwise.run();

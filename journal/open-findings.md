@@ -91,3 +91,10 @@ slowest of eight threads needed to be only a little behind the average.
 
 The same seed on an idle host had a result that took 33.9 s, so it does put clients that far behind. The simulator fails any run in which a
 cursor expires within the grace, with kills and old disks among its faults. The error now says how far behind the client was.
+
+## Two seeds of `sim --auctions --fix`
+
+Of 300 fresh ones at `0733a783`, these made no progress. Neither showed a wrong answer.
+
+- 399651306626: a session's requests stay unanswered, probably [behind a growing queue](bugs/session-starves-behind-a-long-queue.md).
+- 399651306665: a funds member is live and has the log, but never becomes whole, and says nothing. Each host has its own archive, and reads had failed on that member. The cause is unknown.

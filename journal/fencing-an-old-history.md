@@ -14,7 +14,8 @@ The two clusters share one thing, the old archive. A lease from it would be a tr
 | Take any `history-N/` on the storage as the notice | A bucket's prefix shows none, and the folder exists from the first trial restore on |
 | At `restore` | The first plan, and the safest order: the old cluster stops before its archive is read. But restores are rehearsed beside the real venue, by two of our own checks among others, and each would have stopped it |
 | At `restore`, refused while the old cluster answers | A rehearsal on a network of its own looks like a lost region |
-| At the first `venue open` | Chosen. Until then the restored venue is halted, and only an operator can book withdrawals. `restore` notes the archives that it could reach, and `--drill` notes none |
+| At the first `venue open` | Chosen at first, but [one pair can open, and an operator can withdraw, before it](bugs/opening-one-pair-skips-the-fence.md) |
+| At the first command that lets the venue trade or pay out | Chosen. `restore` notes the archives that it could reach, and `--drill` notes none |
 
 Refusing to open once the old archive has grown since the restore was dropped too: a clean `down` grows it, and so does an election.
 
@@ -34,7 +35,7 @@ The gap is measured on both clocks, since the monotonic one may stand still in a
 
 - An old cluster in which no member reaches the archive, or whose archives `restore` could not write to. Only a lease closes that.
 - What the old cluster confirms between the restore and the opening. It is undone, as the runbook says.
-- A venue that is opened through the Java client's `operate`, and not by the command.
+- A venue that first opens or pays through the Java client, over HTTP, or by a command in another folder. Only the restored folder knows the old archives.
 
 ## Cost
 

@@ -116,7 +116,7 @@ public final class BackupCommands {
          */
         @Option(
                 names = "--drill",
-                description = "Opening the restored venue will not stop the cluster that the backup was taken of.")
+                description = "The restored venue will never stop the cluster that the backup was taken of.")
         boolean drill;
 
         @Override
@@ -148,7 +148,7 @@ public final class BackupCommands {
                 if (!drill) {
                     Progress.say(
                             new Predecessors(restored).note(FolderEdits.saved(from), archives)
-                                    ? "opening this venue ends the old cluster for good; to rehearse beside it, restore with --drill"
+                                    ? "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"
                                     : "no archive of the old cluster can be written to from here, so only you can keep it from trading");
                 }
                 Progress.say(

@@ -11,6 +11,7 @@ import kestrel.client.ClientException;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Call;
@@ -63,8 +64,12 @@ public abstract class TransferCommand implements Runnable {
             throw new CommandException("a batch id has 1 to " + Call.Transfers.MAX_TEXT_CHARS + " characters");
         }
         ClusterFolder folder = dir.open();
-        Clients.run(folder, keyFile.or(folder::operator), client -> {
+        Credential key = keyFile.or(folder::operator);
+        Clients.run(folder, key, client -> {
             TransferFile rows = TransferFile.read(file, client.markets().listing(), withdrawing);
+            if (withdrawing) {
+                new FirstOpening(folder, key).beforeWithdrawing(client);
+            }
             report(rows, apply(client, rows));
         });
     }

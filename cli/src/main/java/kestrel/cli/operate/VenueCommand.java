@@ -2,7 +2,6 @@ package kestrel.cli.operate;
 
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
-import kestrel.cluster.Predecessors;
 import kestrel.protocol.Listing;
 import kestrel.protocol.operate.SetHalted;
 import picocli.CommandLine.Command;
@@ -27,7 +26,6 @@ public final class VenueCommand {
     static final class Open extends OperatorCommand {
         @Override
         void run(BlockingClient client) {
-            new Predecessors(dir.open()).end();
             operate(client, new SetHalted(false));
         }
     }

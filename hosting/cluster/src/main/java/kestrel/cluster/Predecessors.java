@@ -15,7 +15,7 @@ import kestrel.runtime.FolderDisk;
 
 /**
  * The archives of the cluster that a restored venue takes the place of. A restore only notes them, since it may be a trial. The
- * first opening posts a notice in each, and the old cluster's {@link Fence} then stops it.
+ * first command that lets the venue trade or pay out posts a notice in each, and the old cluster's {@link Fence} then stops it.
  */
 public final class Predecessors {
     private static final String BUCKET = ".toml";
@@ -58,6 +58,11 @@ public final class Predecessors {
         }
         DurableFiles.syncTree(notes);
         return !places.isEmpty();
+    }
+
+    /** Whether the notice is still to be posted. */
+    public boolean remain() {
+        return Files.exists(notes);
     }
 
     /** Returns once the old cluster confirms nothing more, if it reaches its archive. Does nothing after the first time. */

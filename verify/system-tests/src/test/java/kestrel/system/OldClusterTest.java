@@ -72,7 +72,8 @@ class OldClusterTest {
             old.succeed("backup", "--to=" + files.resolve("backup"));
             old.succeed("down");
             Path notices = old.folder.archiveDir().resolve(EndNotices.FOLDER);
-            String money = " --file=" + Files.writeString(files.resolve("money.csv"), "account,asset,amount\n1,USD,1\n");
+            String money =
+                    " --file=" + Files.writeString(files.resolve("money.csv"), "account,asset,amount\n1,USD,1\n");
 
             try (TestCluster restored = restore("restored")) {
                 restored.succeed("up");
@@ -82,7 +83,8 @@ class OldClusterTest {
                 restored.succeed("pair add LATE --base=BTC --quote=USD --tick-size=1 --lot-size=1");
                 restored.succeed("venue halt");
                 assertThat(restored.run("venue open" + trader).err()).contains("forbidden");
-                assertThat(restored.run("withdraw --batch=no" + money + trader).err()).contains("forbidden");
+                assertThat(restored.run("withdraw --batch=no" + money + trader).err())
+                        .contains("forbidden");
                 assertThat(notices).as("after commands that open nothing").doesNotExist();
 
                 Files.createFile(notices);
@@ -96,7 +98,8 @@ class OldClusterTest {
                             .as(command)
                             .contains("the old cluster could not be told to stop");
                 }
-                assertThat(restored.succeed("pair list") + restored.succeed("balances")).isEqualTo(before);
+                assertThat(restored.succeed("pair list") + restored.succeed("balances"))
+                        .isEqualTo(before);
 
                 Files.delete(notices);
                 restored.succeed("pair state BTC-USD open");

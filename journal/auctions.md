@@ -63,6 +63,8 @@ The host had a load of 30 to 50 on 32 cores, and each row is one run, so only th
 The first guess was that a sweep's 4,096 would do. But each piece waits for the last to pass through funds, so its size is what others wait for, and for seconds on end.
 The worst moment is the first piece. Without the warm-up it was 58 ms with pieces of 1,024, and the warm-up holds no auction.
 
+The 23 ms did not hold at full size. Beside the default traffic, other shards waited up to 62 to 123 ms in [three runs](judging-auctions.md#in-bench), against a target of 30.
+
 Three million plain requests gave the same bytes before and after. Their time, 236 to 289 ns each against 249 to 309 before, differed by less than the host's noise.
 
 ## Why an order expired

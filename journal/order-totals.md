@@ -38,3 +38,5 @@ The ledger's index by order could give the last fill in every case, at the price
 If only funds can say whether the order is open, the session's later reports wait for it. They used to go on after a second, with a `LeavesQty` of 0 that could be false.
 
 Counting by id remains for the trades of earlier releases, which have no totals: `Executions.counted`.
+
+What the totals cost in time was not measured alone.

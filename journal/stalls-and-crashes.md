@@ -53,6 +53,9 @@ One *idle* run each, with no refusal or violation. Times in ms:
 **Only *wait* was kept,** on the evidence of one pair of runs. It was not timed without the other two. *Wider* weakens what protects other keys, and showed no gain. *Apart* leaves the decider idle between rounds, and had both the best run and the worst undisturbed one. Both are in `2cf6790b`.
 With all three, `chaos giant-sweep` had waits of 60, 88 and 50 ms on another shard, the same shard and a read, against 46, 90 and 36, in the two disturbed runs.
 
+The build that was kept had [three runs](../docs/benchmarks.md#an-uncross-and-a-panic) at `ac78996d`. The result's p99 was 345, 58 and 56 ms, and the cancels' 344, 56 and 52, while other tenants took 73, 25 and 8 s of processor time.
+0.5.0 cannot run this workload, so there is nothing to compare them with.
+
 **The target, 30 ms and 10 for cancels, is missed.** What stands in its way:
 
 - The decider is nearly full during the crash, so any hiccup makes a queue. Past 512 KiB that counts as a flood, results get two to six times the requests' share, and the queue lasts. That probably explains the run at 293 ms. Cheaper trades in funds come first.

@@ -77,7 +77,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The checker](checker.md), [checking from outside](outside-check.md) | How are clients' records judged? |
 | [The model](model.md), [planted bugs](planted-bugs.md) | Do the checks catch what they should? |
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
-| [Bugs mended for 0.5.0](bugs), one file each; [the tests that changed](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
+| [Bugs mended for 0.5.0 and 0.6.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |

@@ -1,6 +1,6 @@
 # Findings that are not explained yet
 
-Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier.
+Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier, unless a later commit is named.
 
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
@@ -16,6 +16,13 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
 - **A WebSocket's timer of 1 s fired on a live connection**, once, with no fault staged and a load average of 150. Funds stamped the connection's order at once, but its reports reached the client 2.9 s later,
   and another connection to that gateway waited 2 s. Pings go the same way, so the client had nothing to answer. Whether the gateway's thread was starved or held up by a bug is not known.
+
+## Seen once in auctions
+
+A model tester saw each of these once, at `b4da2586`. Neither has been repeated, or has a case.
+
+- **`venue halt` and then `venue open` ended a breaker's pause early.** The manual gives that effect only to `pair state`.
+- **HTTP's `since` returned trades of a long uncross whose `time_us` is before it.** All of an uncross's trades have the time of its start. `since` seems to select them by when their piece was booked, as `--from` and `--to` do.
 
 ## Elections in the scenarios of one key, on a crowded host
 

@@ -43,3 +43,9 @@ Refused HTTP orders no longer hold up their key's cancels, but no test in the bu
 None sleeps, or bounds a latency. Four asserted on a single answer that a busy host can miss, and now wait for it: `LostShardTest` (a status within 250 ms),
 `StopLeaseTest` and `AuctionCommandsTest` (within 1 s), and `AuctionsTest` (market data that can be behind a FIX session). None had been seen to fail.
 The new property tests draw fresh seeds, and passed with 10 to 100 times their tries.
+
+## After the last pass
+
+A second model reviewer read two more changes. `OldClusterTest` only gained a case. `FixCopiesTest.aResentMassCancelCoversTheAccountsThatItsFirstCopyDid` now waits 50 simulated milliseconds before its cut:
+since the leader sends its packets in another order, the scene's new order no longer reached funds, and the test's own check of its staging failed. The product ended correctly with every wait from 0 to 200 ms.
+With the old bug planted, the changed test fails.

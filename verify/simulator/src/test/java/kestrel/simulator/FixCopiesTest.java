@@ -19,7 +19,7 @@ class FixCopiesTest extends FixScene {
     @Test
     void aResentMassCancelCoversTheAccountsThatItsFirstCopyDid() {
         ann.send(buy("before", 1, 1, 10)).expect("150=0");
-        // Requests wait until the session has heard that its store is saved, which the cut would prevent.
+        // A new order can wait for the session's store to be confirmed, which the cut would prevent.
         run(50);
         loseAnswersTo(() -> ann.send(massCancel("m")).send(buy("after", 2, 1, 10)));
         assertThat(labelsOf(2)).containsExactly("after");

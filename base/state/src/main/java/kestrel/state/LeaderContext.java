@@ -45,6 +45,16 @@ public interface LeaderContext {
         return Long.MAX_VALUE;
     }
 
+    /** Whether results carry the order log's stamps, and not this partition's. */
+    default boolean hasOrderLog() {
+        return false;
+    }
+
+    /** A stamp of the order log at or after its entry for this partition's batch, or the largest while that is not known. */
+    default long orderedAt(long batchStamp) {
+        return batchStamp;
+    }
+
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();
 

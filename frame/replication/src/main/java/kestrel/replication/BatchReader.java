@@ -42,6 +42,19 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return length > 0;
     }
 
+    /** Cuts off what follows the slices. */
+    static void keepSlices(Decoder payload) {
+        int start = payload.offset();
+        payload.varint();
+        payload.varint();
+        int bytes = 0;
+        for (int left = payload.count(); left > 0; left--) {
+            payload.count();
+            bytes += payload.count();
+        }
+        payload.wrap(payload.array(), start, payload.offset() - start + bytes);
+    }
+
     /** Reads a batch, and moves the feedback cursors as it says. */
     public BatchReader read(Decoder payload, FeedbackCursors cursors) {
         epoch = payload.varint();

@@ -133,6 +133,16 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public boolean hasOrderLog() {
+        return round.hasOrderLog;
+    }
+
+    @Override
+    public long orderedAt(long batchStamp) {
+        return !round.hasOrderLog ? batchStamp : batchStamp <= round.orderedStamp ? round.orderedAt : Long.MAX_VALUE;
+    }
+
+    @Override
     public ReportCursor resultsCursor() {
         return results.copy();
     }

@@ -105,6 +105,15 @@ final class Feedback {
         return streams[shard].position() >= position && watermarks[shard] >= stamp;
     }
 
+    /** The latest stamp at the head of any stream. None is due until the partition has committed a later one. */
+    long waitingStamp() {
+        long latest = 0;
+        for (Upstream stream : streams) {
+            latest = stream.hasNext() ? Math.max(latest, stream.stamp()) : latest;
+        }
+        return latest;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }

@@ -26,6 +26,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.pipeline.stream.Source;
+import kestrel.pipeline.stream.StreamSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
@@ -349,6 +350,10 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public boolean narrow(long stamp, Decoder payload, int lane) {
+        if (lane == StreamSpec.SLICES) {
+            BatchReader.keepSlices(payload);
+            return true;
+        }
         return directories.narrow(stamp, payload, lane);
     }
 

@@ -43,6 +43,10 @@ final class Round {
     long doubtMicros;
     long stampFloor;
     long committedStamp;
+    // Of the last batch that is known to be ordered: its own stamp, and the order log's.
+    boolean hasOrderLog;
+    long orderedStamp;
+    long orderedAt;
     /** Whether long replies must leave this round to the requests. */
     boolean hurried;
 

@@ -23,6 +23,7 @@ import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's side of its machine. It queues requests and feedback, gives them to the {@link Decider} in {@link Round}s, says
@@ -65,6 +66,7 @@ final class Sequencer {
     private final Decider decider;
     private final Feedback feedback;
     private final ToldResults told;
+    private final @Nullable Receipts receipts;
     private final Thrift thrift;
     private final VenueEcho echo;
     private final Rations rations = new Rations();
@@ -127,6 +129,7 @@ final class Sequencer {
         demandTenures = new long[wiring.partitions()];
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
+        receipts = wiring.spec().hasOrderLog() ? new Receipts(group, wiring) : null;
         told = new ToldResults(group, laneReaders, lastStamp);
         decider = new Decider(
                 state,
@@ -204,6 +207,9 @@ final class Sequencer {
         Invariant.check(
                 log.commit() <= lossProvedAfter,
                 "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
+        if (receipts != null) {
+            receipts.take();
+        }
         finishRounds();
         if (partner.hasThread()) {
             // The machine then works while this thread sends.
@@ -260,6 +266,9 @@ final class Sequencer {
     void close() {
         sealNow();
         feedback.close();
+        if (receipts != null) {
+            receipts.close();
+        }
     }
 
     private void feedMachine(long nowNanos) {
@@ -271,6 +280,9 @@ final class Sequencer {
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
+        if (receipts != null) {
+            passStamp(feedback.waitingStamp());
+        }
         if (census.isMatchingStalled()) {
             told.report(feedback, filling);
         }
@@ -408,6 +420,11 @@ final class Sequencer {
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = Math.max(floor, lastStamp);
         round.committedStamp = log.commitStamp();
+        if (receipts != null) {
+            round.hasOrderLog = true;
+            round.orderedStamp = receipts.stamp;
+            round.orderedAt = receipts.orderedAt;
+        }
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
@@ -475,7 +492,7 @@ final class Sequencer {
 
     private void sendDemand() {
         // A partition that has just forked has no work yet, and its stamps would pull the others' ahead of the clock.
-        if (group.partition >= decidedVenue.listing().partitions()) {
+        if (receipts != null || group.partition >= decidedVenue.listing().partitions()) {
             return;
         }
         for (int partition = 0; partition < demandTenures.length; partition++) {

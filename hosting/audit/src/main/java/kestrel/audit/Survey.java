@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Listing;
@@ -34,6 +35,9 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
         Map<String, List<String>> holders = new LinkedHashMap<>();
         for (int partition = 0; partition < listing().partitions(); partition++) {
             holders.put(ServiceNames.funds(partition), wiring.spec().members(partition));
+        }
+        if (wiring.spec().hasOrderLog()) {
+            holders.put(ServiceNames.funds(ClusterSpec.ORDER), wiring.spec().members(ClusterSpec.ORDER));
         }
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             holders.put(wiring.service(index), wiring.twins(index));

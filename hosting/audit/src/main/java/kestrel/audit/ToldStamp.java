@@ -32,12 +32,16 @@ final class ToldStamp {
     static long await(LoopThread loop, Inspector inspector) {
         Patience patience = new Patience(Patience.RECOVERY);
         do {
-            List<CompletableFuture<Long>> asked = loop.call(() -> IntStream.range(0, partitions(inspector))
-                    .mapToObj(partition -> new ToldStamp().ask(inspector, partition))
+            int order = loop.call(() -> inspector.spec().hasOrderLog() ? 1 : 0);
+            List<CompletableFuture<Long>> asked = loop.call(() -> IntStream.range(-order, partitions(inspector))
+                    .mapToObj(
+                            partition -> new ToldStamp().ask(inspector, partition < 0 ? ClusterSpec.ORDER : partition))
                     .toList());
             var stamps = asked.stream().mapToLong(loop::await).summaryStatistics();
             // The answers may have brought word of another partition.
-            if (!asked.isEmpty() && stamps.getMin() > 0 && asked.size() == loop.call(() -> partitions(inspector))) {
+            if (asked.size() > order
+                    && stamps.getMin() > 0
+                    && asked.size() - order == loop.call(() -> partitions(inspector))) {
                 return stamps.getMax();
             }
         } while (patience.waitMore(""));

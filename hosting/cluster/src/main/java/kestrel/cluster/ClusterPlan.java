@@ -103,7 +103,7 @@ public final class ClusterPlan {
         require(gateways >= 1 && gateways <= 1000, "gateways must be from 1 to 1000");
         require(spares >= 0 && spares <= 1000, "spares must be from 0 to 1000");
         Map<Role, Integer> counts = new LinkedHashMap<>();
-        counts.put(Role.FUNDS, ClusterSpec.MEMBERS * partitions);
+        counts.put(Role.FUNDS, ClusterSpec.MEMBERS * (partitions + (tuning.get(Setting.SHAPE) > 0 ? 1 : 0)));
         counts.put(Role.MATCHING, matching);
         counts.put(Role.SETTLEMENT, 2);
         counts.put(Role.GATEWAY, gateways);
@@ -126,7 +126,9 @@ public final class ClusterPlan {
                         name,
                         role,
                         new Address(host, port[gateways + members.size()]),
-                        role == Role.FUNDS ? i / ClusterSpec.MEMBERS : 0,
+                        role != Role.FUNDS
+                                ? 0
+                                : i / ClusterSpec.MEMBERS < partitions ? i / ClusterSpec.MEMBERS : ClusterSpec.ORDER,
                         role == Role.GATEWAY ? new Address(host, port[i]) : null,
                         zone(host),
                         new Endpoints(

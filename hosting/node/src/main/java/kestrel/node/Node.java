@@ -31,6 +31,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
+import kestrel.replication.OrderMember;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,11 @@ public final class Node implements Agent {
     public static void init(ClusterSpec spec, String name, Disk disk, Venue venue, long wallMicros) {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
-        Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+        if (partition == ClusterSpec.ORDER) {
+            OrderMember.begin(folder, wallMicros);
+        } else {
+            Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+        }
         adopt(spec, History.UNKNOWN, disk);
     }
 

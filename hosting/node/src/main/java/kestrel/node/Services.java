@@ -27,6 +27,7 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -38,6 +39,7 @@ import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Venue;
+import kestrel.replication.OrderMember;
 import kestrel.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ final class Services implements Agent {
     private final Condition condition;
     private final @Nullable Replica replica;
     private final @Nullable Twins twins;
+    private final @Nullable OrderMember order;
     private final BatchErrands errands;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
     private Health health = new Health(false, List.of(), List.of(), false, null);
@@ -73,7 +76,11 @@ final class Services implements Agent {
         host.visitArchive();
         condition.watchDisk(host);
         errands = new BatchErrands(new BatchFinder(mesh, leaders));
-        if (funds) {
+        order = funds && partition == ClusterSpec.ORDER ? new OrderMember(host, leaders) : null;
+        if (order != null) {
+            replica = null;
+            twins = null;
+        } else if (funds) {
             Archive archive =
                     host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) == 0 ? null : new Archive(archived, mesh.self());
             replica = new Replica(
@@ -133,7 +140,7 @@ final class Services implements Agent {
                 .toList();
         return new ProcessStatus(
                 live,
-                replica != null && replica.leads(),
+                (replica != null && replica.leads()) || (order != null && order.leads()),
                 host.measureDisk(),
                 host.snapshotStallNanos(),
                 services,
@@ -158,7 +165,9 @@ final class Services implements Agent {
     }
 
     private boolean isLive() {
-        return (replica == null || (replica.isReady() && replica.counts())) && (twins == null || twins.isLive());
+        return (order == null || order.isLive())
+                && (replica == null || (replica.isReady() && replica.counts()))
+                && (twins == null || twins.isLive());
     }
 
     /** What requests wait for comes first, and is sent before the rest is begun. */
@@ -166,13 +175,17 @@ final class Services implements Agent {
     public long step(long nowNanos) {
         long deadline = replica != null
                 ? replica.replicate(nowNanos)
-                : Objects.requireNonNull(twins).step(nowNanos);
+                : order != null
+                        ? order.replicate(nowNanos)
+                        : Objects.requireNonNull(twins).step(nowNanos);
         deadline = Math.min(deadline, host.serve(nowNanos));
         deadline = Math.min(
                 deadline,
                 replica != null
                         ? replica.work(nowNanos)
-                        : Objects.requireNonNull(twins).work(nowNanos));
+                        : order != null
+                                ? order.work(nowNanos)
+                                : Objects.requireNonNull(twins).work(nowNanos));
         if (replica != null) {
             errands.step(replica.partner());
         }

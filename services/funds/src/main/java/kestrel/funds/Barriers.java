@@ -125,6 +125,7 @@ public final class Barriers {
     public final class Barrier {
         final long batch;
         private long stamp = Long.MAX_VALUE;
+        private long orderedAt = Long.MAX_VALUE;
         private long @Nullable [] sent;
         private boolean watermarkRequested;
 
@@ -167,8 +168,11 @@ public final class Barriers {
         }
 
         private boolean isClear(int shard) {
+            if (orderedAt == Long.MAX_VALUE) {
+                orderedAt = context.orderedAt(stamp);
+            }
             // The watermark alone would not do, since a shard that is set aside passes stamps without answering.
-            return isAnswered(shard) && (isAlone() || (shard < watermarks.length && watermarks[shard] >= stamp));
+            return isAnswered(shard) && (isAlone() || (shard < watermarks.length && watermarks[shard] >= orderedAt));
         }
 
         private boolean isAnswered(int shard) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
@@ -71,7 +72,7 @@ public final class Mesh implements Agent {
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
-        platform.network().paceFor(spec.partitions());
+        platform.network().paceFor(pacedFor(spec, self));
         on(MessageType.ENDING, (_, message) -> hangUpOn(message.text()));
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
@@ -105,7 +106,7 @@ public final class Mesh implements Agent {
         if (spec.equals(before)) {
             return;
         }
-        platform.network().paceFor(spec.partitions());
+        platform.network().paceFor(pacedFor(spec, self));
         for (ProcessSpec process : spec.processes()) {
             Link link = dialled.get(process.name());
             if (link != null) {
@@ -288,5 +289,11 @@ public final class Mesh implements Agent {
             platform.note("refused a connection: " + cause
                     + ". If it is one of this cluster's, give its host the same cluster file and credentials");
         }
+    }
+
+    private static int pacedFor(ClusterSpec spec, String self) {
+        boolean funds = spec.find(self).filter(own -> own.role() == Role.FUNDS).isPresent();
+        long given = spec.tuning().get(funds ? Setting.FUNDS_PACED_FOR : Setting.OTHERS_PACED_FOR);
+        return given > 0 ? (int) given : spec.partitions();
     }
 }

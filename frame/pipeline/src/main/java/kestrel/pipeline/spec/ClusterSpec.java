@@ -24,6 +24,9 @@ public record ClusterSpec(
         @Nullable Tls tls) {
     public static final int MEMBERS = 3;
 
+    /** The prototype's order members pass for the members of this partition, which is not counted. */
+    public static final int ORDER = 255;
+
     public ClusterSpec {
         processes = List.copyOf(processes);
         if (processes.stream().map(ProcessSpec::name).distinct().count() != processes.size()) {
@@ -94,6 +97,10 @@ public record ClusterSpec(
                         && (!other.enrolment().runsTwins() || placement.holdsTwin(other.name())));
     }
 
+    public boolean hasOrderLog() {
+        return tuning.get(Setting.SHAPE) > 0;
+    }
+
     public int partitions() {
         return partitions(processes);
     }
@@ -110,7 +117,7 @@ public record ClusterSpec(
 
     private static int partitions(List<ProcessSpec> processes) {
         return processes.stream()
-                .filter(process -> process.role() == Role.FUNDS)
+                .filter(process -> process.role() == Role.FUNDS && process.partition() != ORDER)
                 .mapToInt(process -> process.partition() + 1)
                 .max()
                 .orElse(0);

@@ -27,6 +27,12 @@ public enum Setting {
      * (journal/scaling-out.md).
      */
     RELAYS(0, 0),
+    /** A prototype: 0 has each lane merge the partitions, and 1 puts an order log between (journal/partitions.md). */
+    SHAPE(0, 0),
+    /** Unless it is 0, funds members pace their links as if the venue had this many partitions. */
+    FUNDS_PACED_FOR(0, 0),
+    /** The same for all other processes. */
+    OTHERS_PACED_FOR(0, 0),
     /** Unless it is 0, a busy process on a host with 16 cores or more takes one for itself. */
     OWN_CORES(1, 0),
     /**

@@ -15,6 +15,11 @@ import kestrel.protocol.Venue;
 public record Wiring(ClusterSpec spec, Venue venue) {
     private static final long MARK_NANOS = 200_000;
 
+    /** Only reads and settlement wait for the order log's progress. */
+    private static final long ORDER_PROGRESS_NANOS = 2_000_000;
+
+    private static final long RECEIPT_PACE_NANOS = 4_000_000;
+
     /** On one host, packets from this many processes cost a consumer little. */
     private static final int FEW_SUPPLIERS = 8;
 
@@ -62,13 +67,18 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                     })
                     .toList();
         }
-        return IntStream.range(0, venue.listing().partitions())
+        return IntStream.range(0, spec.hasOrderLog() ? 1 : venue.listing().partitions())
                 .mapToObj(partition -> fundsInput(index, process, partition))
                 .toList();
     }
 
     /** A lane's slices of one funds log. It has no copies if this venue is too old to know of the partition. */
     public Input fundsInput(int lane, String process, int partition) {
+        if (spec.hasOrderLog()) {
+            return new Input(
+                    new StreamSpec(ServiceNames.funds(ClusterSpec.ORDER), lane, 0, ORDER_PROGRESS_NANOS),
+                    members(ClusterSpec.ORDER, spec.processes().indexOf(spec.process(process))));
+        }
         // With several partitions, one's progress releases another's orders.
         boolean several = partitions() > 1 || venue.placement().pendingSplit() != null;
         long progress = several ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
@@ -77,12 +87,36 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                 members(partition, spec.processes().indexOf(spec.process(process))));
     }
 
+    /** What the order log's leader follows of a partition. */
+    public Input orderInput(int partition) {
+        return new Input(
+                new StreamSpec(ServiceNames.funds(partition), StreamSpec.SLICES, 0, StreamSpec.TIP_NANOS),
+                members(partition, partition));
+    }
+
+    /** The lane of the order log that says when each of a partition's batches was ordered. */
+    public int receiptLane(int partition) {
+        return venue.listing().lanes() + partition;
+    }
+
+    public Input receipts(int partition) {
+        return new Input(
+                new StreamSpec(
+                        ServiceNames.funds(ClusterSpec.ORDER),
+                        receiptLane(partition),
+                        RECEIPT_PACE_NANOS,
+                        StreamSpec.TIP_NANOS),
+                forStandby(0, members(ClusterSpec.ORDER, partition)));
+    }
+
     /** How many inputs a service has from its start. A lane meets each later funds log at the entry where that forks. */
     public int firstInputs(int index) {
         long forked = venue.placement().splits().stream()
                 .filter(split -> split.stage() == Split.Stage.DONE)
                 .count();
-        return isSettlement(index) ? shards() + 1 : venue.listing().partitions() - (int) forked;
+        return isSettlement(index)
+                ? shards() + 1
+                : spec.hasOrderLog() ? 1 : venue.listing().partitions() - (int) forked;
     }
 
     /** For tools: where a snapshot leaves one of its {@link #inputs}, which may be a funds log that forked after it. */
@@ -167,6 +201,9 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** Those who pin a funds log: the lanes, and the members of a partition that is being split from it. */
     public List<String> fundsConsumers(int partition) {
+        if (spec.hasOrderLog() && partition != ClusterSpec.ORDER) {
+            return List.of(ServiceNames.funds(ClusterSpec.ORDER));
+        }
         List<String> names = new ArrayList<>();
         IntStream.rangeClosed(0, shards()).forEach(lane -> names.addAll(twinNames(lane)));
         Split split = venue.placement().pendingSplit();

@@ -21,6 +21,8 @@ public record StreamSpec(
     public static final int WHOLE = -1;
     /** Of a shard's log, only the trades, and only the entries that have any. */
     public static final int TRADES = -2;
+    /** Of a funds log, each batch up to the end of its slices. */
+    public static final int SLICES = -3;
     /** Every copy says this often where its log ends, so that a consumer notices when the one it uses falls behind. */
     public static final long TIP_NANOS = 20_000_000;
 

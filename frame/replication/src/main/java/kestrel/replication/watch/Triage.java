@@ -186,7 +186,7 @@ public final class Triage {
         }
         allLedAt = allLed ? nowNanos : allLedAt;
         boolean wasStalled = stalled;
-        stalled = nowNanos - allLedAt > 2 * group.timeoutNanos;
+        stalled = !group.host.mesh().spec().hasOrderLog() && nowNanos - allLedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
             group.note(
                     "another partition has no leader, so nothing can be matched; new orders are refused until it has."

@@ -42,6 +42,7 @@ public final class Host {
     private final Upstreams upstreams;
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
+    private final Map<String, Source> views = new TreeMap<>();
     final Pins pins;
     final Garbage garbage;
     private final Set<Link> holders = new HashSet<>();
@@ -133,6 +134,11 @@ public final class Host {
 
     public void add(String service, Source source) {
         sources.put(service, source);
+    }
+
+    /** Another view of a log that has been added, only for streams. */
+    public void addView(String name, Source view) {
+        views.put(name, view);
     }
 
     public void remove(String service) {
@@ -248,7 +254,7 @@ public final class Host {
 
     /** Null also for one whose files are in doubt. */
     public @Nullable Source source(String service) {
-        Source source = sources.get(service);
+        Source source = sources.getOrDefault(service, views.get(service));
         return source == null || source.store().isInDoubt() ? null : source;
     }
 

@@ -110,6 +110,8 @@ final class Orderer {
         entry.i64(stream.stamp()).i64(end.position());
         long advance = end.position() - state.feedback.position(source);
         entry.varint(1).varint(source).varint(advance).i32(end.chain());
+        // A guest's whole batch, or nothing.
+        entry.raw(batch);
         state.feedback.advance(source, advance, end.chain());
         append(Stamp.next(log.lastStamp(), Stamp.micros(stream.stamp()), source));
         stream.advance();

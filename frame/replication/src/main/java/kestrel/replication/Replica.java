@@ -56,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private static final int SPARE_SEGMENTS = 4;
     private static final long APPLY_GAP_NANOS = 4_000_000;
+    /** A real guest has no log. Here the group's own stands in for the standby, at leisure, and nothing waits for it. */
+    private static final long GUEST_COPY_NANOS = 8_000_000;
+
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
 
@@ -94,6 +97,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private long venueStamp;
     private long venueVersion = -1;
 
+    private final boolean isGuest;
+    private long copyAt;
     private long applyAt;
     private boolean leaving;
 
@@ -132,6 +137,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
             host.mesh().hangUpOn(member);
         });
         host.add(store.service(), this);
+        isGuest = host.mesh().spec().hasGuests();
+        host.addView(ServiceNames.submitted(partition), new Submitted());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {
                 sequencer.onMessage(from, message);
@@ -272,8 +279,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
                 announcer.announceVenue();
                 sequencer.step(nowNanos);
             }
-            deadline = Math.min(deadline, leader.replicate(nowNanos));
-            log.log.flush();
+            if (!isGuest || nowNanos >= copyAt) {
+                copyAt = nowNanos + GUEST_COPY_NANOS;
+                deadline = Math.min(deadline, leader.replicate(nowNanos));
+                log.log.flush();
+            }
+            deadline = isGuest ? Math.min(deadline, copyAt) : deadline;
         }
         announcer.update(group.term(), leads(), census.isShortOfDisk());
         announcer.vouch(consensus.isCurrent() && (leads() || couldServe()));
@@ -681,6 +692,33 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private void dropState() {
         group.partner.drain();
         state = null;
+    }
+
+    private final class Submitted implements Source {
+        @Override
+        public Store<?> store() {
+            return store;
+        }
+
+        @Override
+        public long visible() {
+            return log != null && leads() ? log.log.end() : Replica.this.visible();
+        }
+
+        @Override
+        public long watermark() {
+            return log != null && leads() ? log.lastStamp() : Replica.this.watermark();
+        }
+
+        @Override
+        public boolean isLive() {
+            return Replica.this.isLive();
+        }
+
+        @Override
+        public boolean isBusy() {
+            return !leads();
+        }
     }
 
     private void stopSequencing() {

@@ -67,6 +67,7 @@ final class Sequencer {
     private final Feedback feedback;
     private final ToldResults told;
     private final @Nullable Receipts receipts;
+    private final boolean isGuest;
     private final Thrift thrift;
     private final VenueEcho echo;
     private final Rations rations = new Rations();
@@ -130,6 +131,7 @@ final class Sequencer {
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
         receipts = wiring.spec().hasOrderLog() ? new Receipts(group, wiring) : null;
+        isGuest = wiring.spec().hasGuests();
         told = new ToldResults(group, laneReaders, lastStamp);
         decider = new Decider(
                 state,
@@ -218,7 +220,7 @@ final class Sequencer {
         if (nowNanos >= sealAt() && running.isEmpty()) {
             sendOff(false, nowNanos);
         }
-        replies.release(log.commit());
+        replies.release(guest() == null ? log.commit() : guest().end);
         sendDemand();
         echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
     }
@@ -241,7 +243,7 @@ final class Sequencer {
         told.step(nowNanos, census.isMatchingStalled() ? demand : 0, lastStamp);
         feedMachine(nowNanos);
         followVenue();
-        feedback.tend(nowNanos, log.commitStamp());
+        feedback.tend(nowNanos, commitStamp());
         if (log.log.end() != end) {
             return nowNanos;
         }
@@ -271,6 +273,14 @@ final class Sequencer {
         }
     }
 
+    private @Nullable Receipts guest() {
+        return isGuest ? receipts : null;
+    }
+
+    private long commitStamp() {
+        return guest() == null ? log.commitStamp() : guest().stamp;
+    }
+
     private void feedMachine(long nowNanos) {
         if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
             return;
@@ -279,7 +289,7 @@ final class Sequencer {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
-        boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
+        boolean more = feedback.take(filling, commitStamp(), inbox.bytes(), atLeisure);
         if (receipts != null) {
             passStamp(feedback.waitingStamp());
         }
@@ -385,6 +395,10 @@ final class Sequencer {
         long earliest = sealedAt + Math.max(leader.batchSpacingNanos(), thrift.sealGapNanos(requestBytes));
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
+            if (isGuest) {
+                boolean free = !sealing && commitStamp() >= lastStamp;
+                return free || requestBytes >= EARLY_BATCH_BYTES ? earliest : Math.max(earliest, sealedAt + gapNanos);
+            }
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
             boolean diskIsFree = !sealing && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
             boolean early = diskIsFree || requestBytes >= EARLY_BATCH_BYTES;
@@ -419,7 +433,7 @@ final class Sequencer {
         round.micros = clock.micros();
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = Math.max(floor, lastStamp);
-        round.committedStamp = log.commitStamp();
+        round.committedStamp = commitStamp();
         if (receipts != null) {
             round.hasOrderLog = true;
             round.orderedStamp = receipts.stamp;
@@ -461,7 +475,7 @@ final class Sequencer {
                 decidedBytes = round.openBytes;
             }
             if (round.awaitsFeedback) {
-                feedback.hurry(log.commitStamp());
+                feedback.hurry(commitStamp());
             }
             workAt = round.leftWork ? 0 : workAt;
             round.inputs.clear();

@@ -101,6 +101,11 @@ public record ClusterSpec(
         return tuning.get(Setting.SHAPE) > 0;
     }
 
+    /** Whether a batch counts as committed only once the order log has all of it. */
+    public boolean hasGuests() {
+        return tuning.get(Setting.SHAPE) == 2;
+    }
+
     public int partitions() {
         return partitions(processes);
     }

@@ -11,6 +11,11 @@ public final class ServiceNames {
         return "funds-" + partition;
     }
 
+    /** A partition's log as its leader has it, committed or not. */
+    public static String submitted(int partition) {
+        return "submitted-" + partition;
+    }
+
     public static String shard(int shard) {
         return "shard-" + shard;
     }

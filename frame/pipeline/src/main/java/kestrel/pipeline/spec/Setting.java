@@ -27,7 +27,7 @@ public enum Setting {
      * (journal/scaling-out.md).
      */
     RELAYS(0, 0),
-    /** A prototype: 0 has each lane merge the partitions, and 1 puts an order log between (journal/partitions.md). */
+    /** A prototype: 0 has each lane merge the partitions, 1 puts an order log between, and 2 makes them guests of that log (journal/partitions.md). */
     SHAPE(0, 0),
     /** Unless it is 0, funds members pace their links as if the venue had this many partitions. */
     FUNDS_PACED_FOR(0, 0),

@@ -89,6 +89,9 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** What the order log's leader follows of a partition. */
     public Input orderInput(int partition) {
+        if (spec.hasGuests()) {
+            return new Input(StreamSpec.prompt(ServiceNames.submitted(partition)), spec.members(partition));
+        }
         return new Input(
                 new StreamSpec(ServiceNames.funds(partition), StreamSpec.SLICES, 0, StreamSpec.TIP_NANOS),
                 members(partition, partition));
@@ -104,9 +107,11 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                 new StreamSpec(
                         ServiceNames.funds(ClusterSpec.ORDER),
                         receiptLane(partition),
-                        RECEIPT_PACE_NANOS,
+                        spec.hasGuests() ? 0 : RECEIPT_PACE_NANOS,
                         StreamSpec.TIP_NANOS),
-                forStandby(0, members(ClusterSpec.ORDER, partition)));
+                spec.hasGuests()
+                        ? members(ClusterSpec.ORDER, partition)
+                        : forStandby(0, members(ClusterSpec.ORDER, partition)));
     }
 
     /** How many inputs a service has from its start. A lane meets each later funds log at the entry where that forks. */

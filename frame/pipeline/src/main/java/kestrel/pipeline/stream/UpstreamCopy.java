@@ -94,7 +94,10 @@ final class UpstreamCopy {
         if (link.isOpen() && (position != pinSent || link.generation() != pinGeneration)) {
             pinSent = position;
             pinGeneration = link.generation();
-            link.begin(MessageType.PIN).text(service).text(consumer).varint(position);
+            link.begin(MessageType.PIN)
+                    .text(service.replace("submitted-", "funds-"))
+                    .text(consumer)
+                    .varint(position);
             link.send();
         }
     }

@@ -39,10 +39,7 @@ public final class Bytes {
 
     static long varintValue(long word) {
         long lasts = ~word & MORE_BITS;
-        long value = word & (lasts ^ (lasts - 1));
-        value = (value & 0x007F_007F_007F_007FL) | (value & 0x7F00_7F00_7F00_7F00L) >>> 1;
-        value = (value & 0x0000_3FFF_0000_3FFFL) | (value & 0x3FFF_0000_3FFF_0000L) >>> 2;
-        return (value & 0x0FFF_FFFFL) | (value >>> 32) << 28;
+        return Long.compress(word & (lasts ^ (lasts - 1)), ~MORE_BITS);
     }
 
     /** Returns the offset after it. It needs, and may overwrite, {@link Encoder#MAX_VARINT_BYTES}. See {@link Encoder#varint}. */
@@ -50,9 +47,7 @@ public final class Bytes {
         if (value >>> 56 != 0) {
             return putLongVarint(bytes, offset, value);
         }
-        long word = (value & 0x0FFF_FFFFL) | (value >>> 28) << 32;
-        word = (word & 0x0000_3FFF_0000_3FFFL) | (word << 2 & 0x3FFF_0000_3FFF_0000L);
-        word = (word & 0x007F_007F_007F_007FL) | (word << 1 & 0x7F00_7F00_7F00_7F00L);
+        long word = Long.expand(value, ~MORE_BITS);
         int lastByteBit = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & ~7;
         putLong(bytes, offset, word | (MORE_BITS & ((1L << lastByteBit) - 1)));
         return offset + (lastByteBit >> 3) + 1;

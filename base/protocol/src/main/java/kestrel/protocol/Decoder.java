@@ -113,19 +113,6 @@ public final class Decoder {
     }
 
     public long varint() {
-        int at = offset;
-        if (at <= bytes.length - Long.BYTES) {
-            long word = Bytes.getLong(bytes, at);
-            int end = at + Bytes.varintLength(word);
-            if (end <= Math.min(limit, at + Long.BYTES)) {
-                offset = end;
-                return Bytes.varintValue(word);
-            }
-        }
-        return varintByBytes();
-    }
-
-    private long varintByBytes() {
         byte[] source = bytes;
         int at = offset;
         long value = 0;

@@ -37,7 +37,7 @@ final class Buckets {
     /** No snapshot holds them. The first chunk starts small, and doubles until it is whole. */
     private long[][] chunks = {{}};
 
-    private int capacity;
+    private int capacity; private long[] flat={};
 
     long bytes() {
         return (long) capacity * WORDS * Long.BYTES;
@@ -45,28 +45,16 @@ final class Buckets {
 
     /** Makes room for this many buckets. */
     void allocate(int count) {
-        if (count > capacity && capacity < CHUNK_BUCKETS) {
-            capacity = Math.min(CHUNK_BUCKETS, Integer.highestOneBit(count - 1) * 2);
-            chunks[0] = Arrays.copyOf(chunks[0], capacity * WORDS);
-        }
-        if (count > capacity) {
-            int needed = Math.ceilDiv(count, CHUNK_BUCKETS);
-            chunks = needed > chunks.length ? Arrays.copyOf(chunks, needed * 2) : chunks;
-            IntStream fresh = IntStream.range(capacity >>> CHUNK_SHIFT, needed);
-            // After a load there are many, and touching new memory is slow.
-            (count - capacity > CHUNKS_SHARED * CHUNK_BUCKETS ? fresh.parallel() : fresh)
-                    .forEach(chunk -> chunks[chunk] = new long[CHUNK_BUCKETS * WORDS]);
-            capacity = needed * CHUNK_BUCKETS;
-        }
+if(count>capacity){capacity=Integer.highestOneBit(count-1)*2; flat=Arrays.copyOf(flat,capacity*WORDS);}
     }
 
     /** The words that hold the bucket, from {@link #offset} on. */
     long[] read(int bucket) {
-        return chunks[bucket >>> CHUNK_SHIFT];
+return flat;
     }
 
     static int offset(int bucket) {
-        return (bucket & (CHUNK_BUCKETS - 1)) * WORDS;
+return bucket*WORDS;
     }
 
     /** Of a bucket's first word: the entries that have the hash's tag, as bits for {@link #firstEntry}. A few of the later ones may not. */
@@ -145,14 +133,7 @@ final class Buckets {
 
     /** Loads both ends of some buckets, each named by the low half of a long, into the cache. The result means nothing. */
     long touch(long[] wanted, int count) {
-        long[][] known = chunks;
-        long loaded = 0;
-        for (int i = 0; i < count; i++) {
-            int bucket = (int) wanted[i];
-            long[] words = known[bucket >>> CHUNK_SHIFT];
-            loaded += words[offset(bucket)] + words[offset(bucket) + WORDS - 1];
-        }
-        return loaded;
+long[] w=flat; long l=0; for(int i=0;i<count;i++){int at=(int)wanted[i]*WORDS; l+=w[at]+w[at+WORDS-1];} return l;
     }
 
     private static int swap(long[] words, int bucketAt, int entry, int slot) {

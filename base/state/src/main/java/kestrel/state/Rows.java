@@ -29,6 +29,8 @@ abstract sealed class Rows permits LongArray, RecordTable {
     private long[] @Nullable [] writable = NO_CHUNKS;
 
     private int chunkCount;
+ private int rows;
+ private long[] grow(int row){ head = writableHead = Arrays.copyOf(head, Math.max(head.length*2,(row+1)*width)); rows=head.length/width; return head;}
 
     // The first chunk, to read and to write, or else no words. Most arrays are no longer than that, and so are flat.
     long[] head = NO_WORDS;
@@ -41,7 +43,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     Rows(int id, int width, long savedBits) {
         Invariant.check(width > 0 && width <= MAX_CHUNK_WORDS / PAGE_WORDS, "a chunk holds whole rows and pages");
         int chunkRows = Integer.highestOneBit(MAX_CHUNK_WORDS / width);
-        this.id = id;
+        this.id = id; head=writableHead=new long[width*128]; rows=128;
         this.width = width;
         this.savedBits = savedBits;
         rowShift = Integer.numberOfTrailingZeros(chunkRows);
@@ -51,9 +53,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     /** The chunk that holds the row, from {@link #start} on. It is only for reading, and only until the next write. */
     final long[] readAny(int row) {
-        long[][] known = chunks;
-        int chunk = row >>> rowShift;
-        return isWithin(chunk, known.length) ? known[chunk] : UNWRITTEN;
+return row < rows ? head : grow(row);
     }
 
     /**
@@ -61,12 +61,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
      * resolves a row only once for several reads.
      */
     long[] readCovered(int row) {
-        long[][] known = chunks;
-        int chunk = row >>> rowShift;
-        if (!isWithin(chunk, known.length)) {
-            throw Invariant.broken("a slot is one that its table has given out");
-        }
-        return known[chunk];
+return head;
     }
 
     /** Lets the first rows be read by {@link #readCovered}, which takes no memory for them. */
@@ -76,29 +71,16 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     /** As {@link #readAny}, but the row may be written, until the machine returns to its caller. */
     public final long[] edit(int row) {
-        var known = writable;
-        int chunk = row >>> rowShift;
-        long[] words = isWithin(chunk, known.length) ? known[chunk] : null;
-        return words != null ? words : prepareToWrite(row);
+return row < rows ? head : grow(row);
     }
 
     final int start(int row) {
-        return (row & rowMask) * width;
+return row*width;
     }
 
     /** Loads both ends and the middle of each covered row into the processor's cache. The result means nothing. */
     long touch(int[] rows, int count) {
-        long[][] known = chunks;
-        int shift = rowShift;
-        int mask = rowMask;
-        int words = width;
-        long loaded = 0;
-        for (int i = 0; i < count; i++) {
-            long[] chunk = known[rows[i] >>> shift];
-            int at = (rows[i] & mask) * words;
-            loaded += chunk[at] + chunk[at + words / 2] + chunk[at + words - 1];
-        }
-        return loaded;
+long[] c=head; int w=width; long l=0; for(int i=0;i<count;i++){int at=rows[i]*w; l+=c[at]+c[at+w/2]+c[at+w-1];} return l;
     }
 
     /** Takes what {@link #edit} and {@link #start} gave for a row. */

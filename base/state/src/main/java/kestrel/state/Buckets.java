@@ -30,9 +30,9 @@ final class Buckets {
     private static final long SLOT_MASK = 0xFFFF_FFFFL;
     private static final VarHandle SHARED = MethodHandles.arrayElementVarHandle(long[].class);
 
-    private static final int CHUNK_SHIFT = 13;
+    private static final int CHUNK_SHIFT = 15;
     private static final int CHUNK_BUCKETS = 1 << CHUNK_SHIFT;
-    private static final int CHUNKS_SHARED = 8;
+    private static final int CHUNKS_SHARED = 2;
 
     /** No snapshot holds them. The first chunk starts small, and doubles until it is whole. */
     private long[][] chunks = {{}};

@@ -24,7 +24,7 @@ public final class Capture {
                 array++;
                 chunk = 0;
             } else if (frozen.copy(chunk++, copy)) {
-                frozen.array.handOver(chunk - 1, copy, sink);
+                frozen.array.handOver(chunk - 1, copy, frozen.words(chunk - 1), sink);
                 return true;
             }
         }

@@ -35,6 +35,10 @@ final class FrozenArray {
         return chunks.length;
     }
 
+    int words(int chunk) {
+        return chunks[chunk].length;
+    }
+
     boolean isSwept() {
         return sweptChunks == chunks.length;
     }
@@ -45,9 +49,13 @@ final class FrozenArray {
         if (chunk >= chunks.length || chunk < sweptChunks || !Rows.isWritten(chunks[chunk])) {
             return false;
         }
+        if (array.start(row) >= chunks[chunk].length) {
+            return true;
+        }
         int previous = newest.getPlain(chunk);
         if (previous == UndoLog.END) {
-            Arrays.fill(saved, (chunk << rowShift) / Long.SIZE, ((chunk + 1) << rowShift) / Long.SIZE, 0);
+            int firstRow = chunk << rowShift;
+            Arrays.fill(saved, firstRow / Long.SIZE, (firstRow + chunks[chunk].length / array.width) / Long.SIZE, 0);
         }
         if ((saved[row / Long.SIZE] & 1L << row) == 0) {
             saved[row / Long.SIZE] |= 1L << row;

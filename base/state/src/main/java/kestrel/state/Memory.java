@@ -231,6 +231,10 @@ public final class Memory {
                 throw new MalformedException("the machine has no page " + page + " of array " + array);
             }
             int chunkPages = array(array).chunkPages();
+            if (page < chunkPages) {
+                array(array).loadFirst(page, words, offset);
+                return;
+            }
             if (array != lastArray || page / chunkPages != lastChunk) {
                 lastArray = array;
                 lastChunk = page / chunkPages;

@@ -6,14 +6,22 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage of an array or a table: endless rows of longs, zero until written. It grows by chunks, so nothing is ever moved. A row lies
- * within one chunk, so code that uses several of its fields can resolve it once, by {@link #readAny} or {@link #edit}.
+ * The storage of an array or a table: endless rows of longs, zero until written. It grows by chunks, so growth never stalls. A
+ * row lies within one chunk, so code that uses several of its fields can resolve it once, by {@link #readAny} or {@link #edit}.
+ *
+ * <p>Chunks are large, since each read also loads its chunk's length, and few of those stay in the processor's cache. Most arrays
+ * are small, so the first chunk starts short, and doubles until it is whole.
  *
  * <p>During a snapshot a row is saved just before its first write. See {@link FrozenArray}.
  */
 abstract sealed class Rows permits LongArray, RecordTable {
     static final long ALL_BITS = -1;
-    static final int MAX_CHUNK_WORDS = 1 << 15;
+    static final int MAX_CHUNK_WORDS = 1 << 17;
+
+    /** So many rows of any width are whole pages. */
+    private static final int LEAST_ROWS = PAGE_WORDS;
+
+    private static final int LINE_WORDS = 8;
     private static final long[] UNWRITTEN = new long[MAX_CHUNK_WORDS];
     private static final long[] NO_WORDS = {};
     private static final long[][] NO_CHUNKS = {};
@@ -28,7 +36,8 @@ abstract sealed class Rows permits LongArray, RecordTable {
     /** The chunks that can be written at once. One that has yet to be made, or that a snapshot needs, is null. */
     private long[] @Nullable [] writable = NO_CHUNKS;
 
-    private int chunkCount;
+    private long allocatedWords;
+    private int coveredRows;
 
     // The first chunk, to read and to write, or else no words. Most arrays are no longer than that, and so are flat.
     long[] head = NO_WORDS;
@@ -53,7 +62,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     final long[] readAny(int row) {
         long[][] known = chunks;
         int chunk = row >>> rowShift;
-        return isWithin(chunk, known.length) ? known[chunk] : UNWRITTEN;
+        return isWithin(chunk, known.length) && start(row) < known[chunk].length ? known[chunk] : UNWRITTEN;
     }
 
     /**
@@ -71,22 +80,26 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     /** Lets the first rows be read by {@link #readCovered}, which takes no memory for them. */
     void cover(int rows) {
+        coveredRows = rows;
         reach((rows - 1) >>> rowShift);
+        if (head.length > 0) {
+            firstChunk(rows);
+        }
     }
 
-    /** As {@link #readAny}, but the row may be written, until the machine returns to its caller. */
+    /** As {@link #readAny}, but the row may be written, until a new row is written or the machine returns to its caller. */
     public final long[] edit(int row) {
         var known = writable;
         int chunk = row >>> rowShift;
         long[] words = isWithin(chunk, known.length) ? known[chunk] : null;
-        return words != null ? words : prepareToWrite(row);
+        return words != null && start(row) < words.length ? words : prepareToWrite(row);
     }
 
     final int start(int row) {
         return (row & rowMask) * width;
     }
 
-    /** Loads both ends and the middle of each covered row into the processor's cache. The result means nothing. */
+    /** Loads both ends of each covered row, and the middle of a long one, into the processor's cache. The result means nothing. */
     long touch(int[] rows, int count) {
         long[][] known = chunks;
         int shift = rowShift;
@@ -96,7 +109,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
         for (int i = 0; i < count; i++) {
             long[] chunk = known[rows[i] >>> shift];
             int at = (rows[i] & mask) * words;
-            loaded += chunk[at] + chunk[at + words / 2] + chunk[at + words - 1];
+            loaded += chunk[at] + chunk[at + words - 1] + (words > LINE_WORDS + 1 ? chunk[at + words / 2] : 0);
         }
         return loaded;
     }
@@ -114,7 +127,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     }
 
     long bytes() {
-        return (long) chunkCount * chunkPages * PAGE_WORDS * Long.BYTES;
+        return allocatedWords * Long.BYTES;
     }
 
     int chunkRows() {
@@ -125,7 +138,13 @@ abstract sealed class Rows permits LongArray, RecordTable {
         return chunkPages;
     }
 
-    /** Several threads may load at once. The slow part, touching new memory, is outside the lock. */
+    /** For a page of the first chunk, which may move until the load is over. */
+    synchronized void loadFirst(int page, long[] words, int offset) {
+        long[] chunk = firstChunk(Math.ceilDiv((page + 1) * PAGE_WORDS, width));
+        System.arraycopy(words, offset, chunk, page * PAGE_WORDS, PAGE_WORDS);
+    }
+
+    /** For any later chunk. Several threads may load at once. The slow part, touching new memory, is outside the lock. */
     long[] chunkToLoad(int chunk) {
         synchronized (this) {
             if (chunk < chunks.length && isWritten(chunks[chunk])) {
@@ -139,7 +158,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     }
 
     FrozenArray freeze(UndoLog undo) {
-        int words = (chunks.length << rowShift) / Long.SIZE;
+        int words = (chunks.length > 1 ? chunks.length << rowShift : head.length / width) / Long.SIZE;
         if (savedRows.length < words) {
             savedRows = new long[words];
         }
@@ -156,11 +175,11 @@ abstract sealed class Rows permits LongArray, RecordTable {
     }
 
     /** Hands over the pages of a copy of a chunk. It reads nothing that changes, so any thread may call it. */
-    void handOver(int chunk, long[] copy, PageSink to) {
-        for (int at = 0; savedBits != ALL_BITS && at < chunkPages * PAGE_WORDS; at += width) {
+    void handOver(int chunk, long[] copy, int words, PageSink to) {
+        for (int at = 0; savedBits != ALL_BITS && at < words; at += width) {
             copy[at] &= savedBits;
         }
-        for (int page = 0, at = 0; page < chunkPages; page++, at += PAGE_WORDS) {
+        for (int page = 0, at = 0; at < words; page++, at += PAGE_WORDS) {
             if (!Arrays.equals(copy, at, at + PAGE_WORDS, UNWRITTEN, 0, PAGE_WORDS)) {
                 to.page(id, chunk * chunkPages + page, copy, at);
             }
@@ -175,7 +194,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     private long[] prepareToWrite(int row) {
         int chunk = row >>> rowShift;
         boolean isNeeded = frozen != null && frozen.save(row);
-        long[] words = allocated(chunk);
+        long[] words = chunk == 0 ? firstChunk(row + 1) : allocated(chunk);
         if (!isNeeded) {
             writable[chunk] = words;
             writableHead = chunk == 0 ? words : writableHead;
@@ -189,6 +208,21 @@ abstract sealed class Rows permits LongArray, RecordTable {
     @SuppressWarnings("ReferenceEquality") // UNWRITTEN is a marker
     static boolean isWritten(long[] chunk) {
         return chunk != UNWRITTEN;
+    }
+
+    /** Gives it room for these rows and the covered ones. A capture keeps the shorter array, which no longer changes. */
+    private long[] firstChunk(int leastRows) {
+        int rows = Math.clamp(Math.max(leastRows, coveredRows), LEAST_ROWS, chunkRows());
+        if (rows * width > head.length) {
+            allocatedWords -= head.length;
+            head = Arrays.copyOf(head, 2 * Integer.highestOneBit(rows - 1) * width);
+            allocatedWords += head.length;
+            reach(0);
+            chunks[0] = head;
+            writable[0] = null;
+            writableHead = NO_WORDS;
+        }
+        return head;
     }
 
     private long[] allocated(int chunk) {
@@ -209,9 +243,8 @@ abstract sealed class Rows permits LongArray, RecordTable {
     private long[] install(int chunk, long[] fresh) {
         reach(chunk);
         if (!isWritten(chunks[chunk])) {
-            chunkCount++;
+            allocatedWords += fresh.length;
             chunks[chunk] = fresh;
-            head = chunk == 0 ? fresh : head;
         }
         return chunks[chunk];
     }

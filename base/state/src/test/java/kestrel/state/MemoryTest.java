@@ -149,6 +149,21 @@ class MemoryTest {
     }
 
     @Test
+    void theFirstChunkMayGrowDuringACapture() {
+        array.set(0, 1);
+        assertThat(memory.bytes()).isEqualTo((long) PAGE * Long.BYTES);
+        Capture capture = memory.startCapture(new Encoder());
+
+        array.set(0, 10);
+        array.set(9 * PAGE, 2);
+        array.add(0, 10);
+        capture.sweep(this::note);
+        memory.startCapture(new Encoder()).sweep(this::note);
+
+        assertThat(handedOver).containsExactly("0=1", "0=20", "9=2");
+    }
+
+    @Test
     void aRowThatLiesOnTwoPagesIsPutBackOnBoth() {
         LongArray rows = memory.newArray(PAGE - 1);
         rows.set(0, 0, 1);

@@ -117,6 +117,23 @@ class RecordTableTest {
         assertThat(copy.size()).isZero();
     }
 
+    /** A snapshot has no page for them. */
+    @Property(tries = 20)
+    void slotsThatWereFreedBeforeALoadReadAsZero(@ForAll @IntRange(max = 3) int kept) {
+        Memory memory = new Memory();
+        RecordTable table = memory.newTable(2);
+        IntStream.rangeClosed(1, 5_000).forEach(key -> table.insert(key, 0));
+        IntStream.range(kept, 5_000).forEach(freed -> table.remove(5_000 + kept - freed));
+        Memory reloaded = new Memory();
+        RecordTable copy = reloaded.newTable(2);
+        new MemoryImage(memory).restore(reloaded);
+
+        assertThat(copy.get(5_000, 1)).isZero();
+        assertThat(copy.insert(9, 9)).isEqualTo(kept + 1);
+        assertThat(copy.get(5_000, 1)).isZero();
+        assertThat(copy.find(9, 9, 5_000)).isEqualTo(kept + 1);
+    }
+
     @Example
     void aSnapshotThatLacksRecordsIsNotLoaded() {
         Memory memory = new Memory();

@@ -20,6 +20,9 @@ public final class SnapshotWriter {
     private static final int MAX_QUEUED_PIECES = 2;
 
     private static final int CHUNKS_PER_PIECE = 2;
+
+    /** A large table's chunk is a piece by itself. */
+    private static final int PAGES_PER_PIECE = 1024;
     private static final long SWAMPED_BYTES = 64 << 20;
 
     private final Worker worker;
@@ -149,6 +152,7 @@ public final class SnapshotWriter {
         private final Memory memory;
         private final Capture capture;
         private int pieceBytes;
+        private int piecePages;
         /** Made by the worker, since the first one unpacks and loads a native library. */
         private @Nullable ZstdCompressCtx zstd;
 
@@ -170,8 +174,9 @@ public final class SnapshotWriter {
 
         Piece addPiece() {
             pieceBytes = 0;
+            piecePages = 0;
             boolean more = true;
-            for (int i = 0; i < CHUNKS_PER_PIECE && more; i++) {
+            for (int i = 0; i < CHUNKS_PER_PIECE && piecePages < PAGES_PER_PIECE && more; i++) {
                 more = capture.sweepChunk(this::addPage);
             }
             return new Piece(pieceBytes, !more);
@@ -192,6 +197,7 @@ public final class SnapshotWriter {
             if (group.isFull()) {
                 writeGroup();
             }
+            piecePages++;
             group.add(array, page, memory.width(array), words, offset);
         }
 

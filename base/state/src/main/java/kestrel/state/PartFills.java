@@ -20,6 +20,10 @@ public final class PartFills {
         rows = memory.addedIn(Rulebook.V0_6).newTable(FIELDS);
     }
 
+    public Lookahead lookahead() {
+        return new Lookahead(rows);
+    }
+
     /** See {@link OrderState#filledValue}. */
     public long value(long account, long clientOrderId, long filled) {
         return filled == 0 ? 0 : rows.get(rows.find(account, clientOrderId), VALUE);

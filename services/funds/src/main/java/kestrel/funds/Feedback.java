@@ -70,10 +70,7 @@ final class Feedback {
     private int gather() {
         return switch (effect.kind()) {
             case END, RELEASE, REPLACE_END -> gatherOrder();
-            case FILL -> {
-                prefetch.balance(effect.account(), effect.subject());
-                yield prefetch.order(effect.account(), effect.id());
-            }
+            case FILL -> prefetch.filledOrder(effect.account(), effect.id(), effect.subject());
             case TRACKED_END -> {
                 prefetch.finishedOrder(effect.account(), effect.id());
                 yield gatherOrder();

@@ -26,6 +26,7 @@ public final class Prefetch {
     private final Lookahead receipts;
     private final Lookahead finishedOrders;
     private final Lookahead notes;
+    private final Lookahead partFills;
 
     // The ids that a leader will look for among the filed receipts.
     private final long[] onceAccounts = new long[Lookahead.GROUP];
@@ -48,6 +49,7 @@ public final class Prefetch {
         receipts = state.receipts.lookahead();
         finishedOrders = state.orders.lookahead();
         notes = state.notes.lookahead();
+        partFills = state.partFills.lookahead();
     }
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
@@ -105,7 +107,14 @@ public final class Prefetch {
         }
     }
 
-    /** Also the balance that the order's fill goes to. */
+    /** As {@link #order(long, long)}, with the balance that its fill goes to, and its earlier fills. */
+    int filledOrder(long account, long clientOrderId, int receivedAsset) {
+        balance(account, receivedAsset);
+        partFills.addKey(account, clientOrderId);
+        return order(account, clientOrderId);
+    }
+
+    /** The same, by slot. */
     void filledOrder(int slot) {
         order(slot);
         filledOrders.addSlot(slot);
@@ -162,9 +171,11 @@ public final class Prefetch {
         }
         balances.fetchBuckets();
         accounts.fetchBuckets();
+        partFills.fetchBuckets();
         orders.fetchForRemoval(ordersBySlot);
         balances.fetchRecords();
         state.balances.fetchCredits(balances);
+        partFills.fetchRecords();
         if (state.stakes.isWorthFetching()) {
             fetchStakes();
         }
@@ -178,6 +189,7 @@ public final class Prefetch {
         payerCount = 0;
         balances.clear();
         accounts.clear();
+        partFills.clear();
     }
 
     private void fetchStakes() {
@@ -225,6 +237,7 @@ public final class Prefetch {
 
     private void proceeds(int order) {
         if (state.orders.inUse(order)) {
+            partFills.addKey(state.orders.account(order), state.orders.clientOrderId(order));
             balance(state.orders.account(order), state.pairOf(order).receivedAsset(state.orders.side(order)));
         }
     }

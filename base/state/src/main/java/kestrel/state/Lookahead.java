@@ -64,10 +64,10 @@ public final class Lookahead {
         sum += table.touch(slots, slotCount);
     }
 
-    /** Follows {@link #fetchRecords}. Loads, from an array that has a row for each slot, those of the keys. */
-    public void fetchRowsOfKeys(LongArray bySlot) {
+    /** Follows {@link #fetchRecords}. Loads, from an array that has a row for each slot, those of this group. */
+    public void fetchRowsIn(LongArray bySlot) {
         long loaded = 0;
-        for (int i = firstOfKeys; i < slotCount; i++) {
+        for (int i = 0; i < slotCount; i++) {
             loaded += bySlot.read(slots[i])[bySlot.offset(slots[i])];
         }
         sum += loaded;

@@ -20,6 +20,9 @@ public final class Prefetch {
 
     private final int[] payerShards = new int[Lookahead.GROUP];
     private int payerCount;
+    /** Those that hold the locks of orders. */
+    private final Lookahead lockers;
+    /** Those that are paid or settled. */
     private final Lookahead balances;
     private final Lookahead accounts;
     private final Lookahead stakes;
@@ -43,6 +46,7 @@ public final class Prefetch {
         orders = state.orders.lookahead();
         filledOrders = state.orders.lookahead();
         payers = state.balances.lookahead();
+        lockers = state.balances.lookahead();
         balances = state.balances.lookahead();
         accounts = state.balances.accountLookahead();
         stakes = state.stakes.lookahead();
@@ -164,7 +168,7 @@ public final class Prefetch {
         orders.fetchRecords();
         payers.fetchRecords();
         for (int i = 0; i < orders.slotCount(); i++) {
-            balances.addSlot(state.orders.balance(orders.slot(i)));
+            lockers.addSlot(state.orders.balance(orders.slot(i)));
         }
         for (int i = 0; i < filledOrders.slotCount(); i++) {
             proceeds(filledOrders.slot(i));
@@ -173,6 +177,7 @@ public final class Prefetch {
         accounts.fetchBuckets();
         partFills.fetchBuckets();
         orders.fetchForRemoval(ordersBySlot);
+        lockers.fetchRecords();
         balances.fetchRecords();
         state.balances.fetchCredits(balances);
         partFills.fetchRecords();
@@ -187,6 +192,7 @@ public final class Prefetch {
         filledOrders.clear();
         payers.clear();
         payerCount = 0;
+        lockers.clear();
         balances.clear();
         accounts.clear();
         partFills.clear();

@@ -95,9 +95,9 @@ public final class Balances {
         return balances.find(account, asset, likelySlot);
     }
 
-    /** For balances that have been fetched by key, and are about to be paid or settled. */
+    /** For balances that have been fetched, and are about to be paid or settled. */
     public void fetchCredits(Lookahead fetched) {
-        fetched.fetchRowsOfKeys(credits);
+        fetched.fetchRowsIn(credits);
     }
 
     /** Finds the balance, or adds it and if need be its account. */

@@ -55,14 +55,14 @@ class StraightPathTest {
             random = new Random(seed);
             int openOrders = seed % 4 == 0 ? 100 : 10_000;
             int balances = seed % 4 == 1 ? 2 * ACCOUNTS + 4 : 100;
-            venue = new FakeVenue(1, new Limits(openOrders, 10, balances, 10, 1 << 16, 10, 60, 1000, 2_000_000_000));
+            venue = new FakeVenue(1, new Limits(openOrders, 10, balances, 10, 1 << 16, 10, seed % 4 == 3 ? 10 : 60, 1000, 2_000_000_000));
             group = venue.groups.getFirst();
             group.doubtMicros = doubtMicros;
             if (seed % 4 == 2) {
                 Map<Integer, BookUse> shards = Map.of(0, BookUse.NONE, 1, BookUse.NONE);
-                long matching = seed % 8 == 2 ? 40_000 : Long.MAX_VALUE;
+                long matching = seed % 8 == 2 ? 8000 : Long.MAX_VALUE;
                 group.heaps =
-                        new Heaps(Long.MAX_VALUE, matching, Long.MAX_VALUE, 1, List.of(new BookHolder(40_000, shards)));
+                        new Heaps(Long.MAX_VALUE, matching, Long.MAX_VALUE, 1, List.of(new BookHolder(8000, shards)));
             }
             clients.add(FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1));
             Key firm = new Key("firm", "", Key.Access.TRADE, 1, ACCOUNTS - 2, new Allowance(40, 12), false);

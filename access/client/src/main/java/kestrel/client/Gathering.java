@@ -7,7 +7,11 @@ import java.util.List;
  * as much as some twenty requests do. A burst is too short to count, and leaves at once.
  */
 final class Gathering {
-    private static final long EASY_PER_MILLI = 90;
+    /** Below this, a request that waited would seldom get company. */
+    private static final long QUIET_PER_MILLI = 20;
+
+    private static final long BUSY_PER_MILLI = 90;
+    private static final long SHORTEST_GAP_NANOS = Long.parseLong(System.getenv().getOrDefault("XG", "0")) * 1000;
     private static final long LONGEST_GAP_NANOS = 300_000;
     private static final int ENOUGH_REQUESTS = 128;
     private static final long GAP_NANOS_PER_REQUEST = 5_000;
@@ -45,7 +49,8 @@ final class Gathering {
         requests += count;
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
             long perMilli = requests / ((nowNanos - sinceNanos) / 1_000_000);
-            gapNanos = Math.clamp((perMilli - EASY_PER_MILLI) * GAP_NANOS_PER_REQUEST, 0, LONGEST_GAP_NANOS);
+            long wantedNanos = (perMilli - BUSY_PER_MILLI) * GAP_NANOS_PER_REQUEST;
+            gapNanos = perMilli < QUIET_PER_MILLI ? 0 : Math.clamp(wantedNanos, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
             sinceNanos = nowNanos;
             requests = 0;
         }

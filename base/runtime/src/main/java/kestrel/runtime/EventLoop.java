@@ -39,6 +39,8 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final long SELECTOR_PRECISION_NANOS = 1_000_000;
     private static final long SHORT_PARK_NANOS = 50_000;
     private static final long LINGER_NANOS = 400_000;
+    /** A shorter sleep costs more than it saves. */
+    private static final long LEAST_REST_NANOS = 10_000;
     /** With fewer, the kernel and the workers need all that the loop leaves. */
     private static final int LEAST_CORES_FOR_PARTNER = 6;
     /** For a process that shares its host with no other of its cluster. */
@@ -80,6 +82,9 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
+    private final AtomicLong restedNanos = new AtomicLong();
+    private final ProcessEnds processEnds = new ProcessEnds();
+    private @Nullable TurnBudget turns;
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private int leastCoresForPartner = LEAST_CORES_FOR_PARTNER;
@@ -224,6 +229,11 @@ public final class EventLoop implements Platform, AutoCloseable {
         leastCoresForPartner = LEAST_OWN_CORES_FOR_PARTNER;
     }
 
+    /** For a loop that many small packets wake. While it does not poll, it then takes them in fewer, larger turns. */
+    public void gatherEvents() {
+        turns = new TurnBudget();
+    }
+
     /** Starts to measure {@link #starvedShare}. Call it on the loop's thread. */
     public void watchStarvation() {
         starvation = Starvation.ofThisThread();
@@ -256,7 +266,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public boolean isEnding(long processId) {
-        return ProcessEnds.hasBegun(processId);
+        return processEnds.hasBegun(processId);
     }
 
     @Override
@@ -277,6 +287,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         }
         closed = true;
         network.close();
+        processEnds.close();
         partners.forEach(PartnerThread::close);
         workers.forEach(ThreadWorker::close);
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -301,7 +312,8 @@ public final class EventLoop implements Platform, AutoCloseable {
 
             @Override
             public long workedNanos(long ranNanos) {
-                return ranNanos - lingeredNanos.get();
+                // A loop that must rest has earned a core.
+                return ranNanos - lingeredNanos.get() + restedNanos.get();
             }
         };
     }
@@ -390,13 +402,31 @@ public final class EventLoop implements Platform, AutoCloseable {
         }
     }
 
+    /** While the loop rests it waits on no socket, so that no sender pays for waking it. */
+    private void block(long waitNanos) {
+        if (turns == null) {
+            netty.run(waitNanos);
+            return;
+        }
+        long restNanos = Math.min(waitNanos, turns.restNanos(nanos()));
+        if (restNanos >= LEAST_REST_NANOS) {
+            LockSupport.parkNanos(restNanos);
+            restedNanos.lazySet(restedNanos.getPlain() + restNanos);
+            turns.onTurn(nanos());
+            netty.runNow();
+        } else {
+            netty.run(waitNanos);
+            turns.onTurn(nanos());
+        }
+    }
+
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
             netty.runNow();
         } else if (ownsCore) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
-            netty.run(waitNanos);
+            block(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
             netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
         } else if (netty.runNow() == 0) {

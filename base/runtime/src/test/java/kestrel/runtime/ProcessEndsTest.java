@@ -16,19 +16,19 @@ class ProcessEndsTest {
     void aKilledProcessIsEndingUntilItIsGone() throws IOException {
         // The parent becomes a program that never collects its child, which so stays half gone.
         Process parent = new ProcessBuilder("/bin/sh", "-c", "sleep 60 & echo $!; exec sleep 60").start();
-        try {
+        try (ProcessEnds ends = new ProcessEnds()) {
             long child = Long.parseLong(parent.inputReader().readLine());
-            assertThat(ProcessEnds.hasBegun(child)).isFalse();
+            assertThat(ends.hasBegun(child)).isFalse();
             while (!parent.info().command().orElse("").endsWith("sleep")) {
                 LockSupport.parkNanos(1_000_000);
             }
 
             ProcessHandle.of(child).orElseThrow().destroyForcibly();
-            while (!ProcessEnds.hasBegun(child) && !Thread.currentThread().isInterrupted()) {
+            while (!ends.hasBegun(child) && !Thread.currentThread().isInterrupted()) {
                 LockSupport.parkNanos(1_000_000);
             }
-            assertThat(ProcessEnds.hasBegun(child)).isTrue();
-            assertThat(ProcessEnds.hasBegun(parent.pid())).isFalse();
+            assertThat(ends.hasBegun(child)).isTrue();
+            assertThat(ends.hasBegun(parent.pid())).isFalse();
         } finally {
             parent.destroyForcibly();
         }

@@ -62,6 +62,9 @@ public final class NodeCommand implements Runnable {
         if (isAloneOnHost(folder, name)) {
             loop.useWholeHost();
         }
+        if (System.getenv().getOrDefault("XR", "").contains(role.name())) {
+            loop.gatherEvents();
+        }
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
         Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
         node.onActive(folder::shutOutReleasesBefore);

@@ -24,8 +24,10 @@ public final class Capacity {
     }
 
     void follow(Heaps now) {
-        if (!now.equals(heaps)) {
-            heaps = now;
+        boolean changed = !now.equals(heaps);
+        // Also an equal one, since the same object comes for many rounds and then compares at once.
+        heaps = now;
+        if (changed) {
             books = new BookRoom(now);
             discountBalances(strayBalances);
         }

@@ -112,6 +112,13 @@ public final class Link {
         }
     }
 
+    /** What has been sent in this turn leaves ahead of other links', each of which takes some ten microseconds. */
+    public void hurry() {
+        if (unflushed) {
+            mesh.flushFirst(this);
+        }
+    }
+
     /** Asks a {@link Mesh#onCall} handler. The answer is null if the link is closed, or closes first. */
     public void call(MessageType type, Encoder question, Consumer<@Nullable Decoder> answer) {
         mesh.platform().requireOwnThread();

@@ -296,6 +296,11 @@ public final class Mesh implements Agent {
         unflushed.add(link);
     }
 
+    void flushFirst(Link link) {
+        unflushed.remove(link);
+        unflushed.addFirst(link);
+    }
+
     void dispatch(MessageType type, Link from, Decoder message) {
         Handler handler = handlers.get(type);
         if (handler != null) {

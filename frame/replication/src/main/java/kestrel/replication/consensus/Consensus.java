@@ -206,7 +206,7 @@ public final class Consensus {
         }
         if (follower != null) {
             long syncAt = syncPace.flush(current.log, recovery != null, nowNanos);
-            follower.step(nowNanos, recovery == null);
+            follower.step(nowNanos, recovery == null, recovery == null && syncPace.isAtLeisure() && SyncPace.XF);
             return Math.min(syncAt, follower.heardAt() + group.patience.nanos(nowNanos));
         }
         current.log.flush();

@@ -29,6 +29,7 @@ final class Follower {
     private boolean wantsResend;
     private boolean owesReply;
     private long toldDurable = -1;
+    private boolean toldAtLeisure;
     private long toldAt;
 
     Follower(Group group, ReplicatedLog log, Store<?> store, Link link, Block scratch) {
@@ -78,8 +79,8 @@ final class Follower {
         }
     }
 
-    /** {@code counts} is false while this member is recovering. */
-    void step(long nowNanos, boolean counts) {
+    /** {@code counts} is false while this member is recovering. See {@link SyncPace#isAtLeisure}. */
+    void step(long nowNanos, boolean counts, boolean atLeisure) {
         long durable = Math.min(matched, log.log.durable());
         log.commitTo(Math.min(matched, leaderCommit));
         matched = Math.max(matched, log.commit());
@@ -89,16 +90,18 @@ final class Follower {
             log.commitTo(onBoth);
         }
         caughtUp |= leaderCommit > termStart && log.commit() >= leaderCommit;
-        if (wantsResend || durable != toldDurable || (owesReply && nowNanos - toldAt >= group.heartbeatNanos() / 2)) {
+        boolean news = durable != toldDurable || atLeisure != toldAtLeisure;
+        if (wantsResend || news || (owesReply && nowNanos - toldAt >= group.heartbeatNanos() / 2)) {
             Encoder out = link.begin(MessageType.APPENDED)
                     .varint(term)
                     .varint(round)
                     .flag(counts)
                     .varint(durable);
             out.flag(wantsResend).varint(matched).i32(wantsResend ? log.chainAt(matched) : 0);
-            out.flag(group.mayStop);
+            out.flag(group.mayStop).flag(atLeisure);
             link.send();
             toldDurable = durable;
+            toldAtLeisure = atLeisure;
             toldAt = nowNanos;
             wantsResend = false;
             owesReply = false;

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class FollowerFeed {
     private static final long MOST_WINDOW_BYTES = 8 << 20;
     private static final long RETRY_NANOS = 50_000_000;
+    /** A follower at leisure hears of a commit with the next entries, if they come within this. */
+    private static final long LEISURELY_NEWS_NANOS = 2_000_000;
 
     final int member;
     private final Group group;
@@ -46,6 +48,8 @@ final class FollowerFeed {
     private boolean heard;
     private long heardAt;
     private boolean mayStop;
+    /** See {@link SyncPace#isAtLeisure}. */
+    private boolean atLeisure;
 
     FollowerFeed(Group group, Group.Peer peer, ReplicatedLog log, Store<?> store, long nowNanos) {
         this.group = group;
@@ -104,6 +108,7 @@ final class FollowerFeed {
         boolean wantsResend = reply.flag();
         Cursor matched = new Cursor(reply.varint(), reply.i32());
         mayStop = reply.flag();
+        atLeisure = reply.flag();
         if (wantsResend && replyRound == round) {
             restart(matched);
         }
@@ -118,16 +123,23 @@ final class FollowerFeed {
             generation = link.generation();
             synced = 0;
             heard = false;
+            atLeisure = false;
             restart(log.commitCursor());
             windowStart = next;
         }
         Block block = next < log.log.end() && next - windowStart < windowBytes ? nextBlock(nowNanos) : null;
-        // A follower that knows the leader's sync works out the commit itself.
-        boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
-        if (block != null || news || nowNanos - sentAt >= group.heartbeatNanos()) {
+        if (block != null || nowNanos >= dueNanos(sharedDurable)) {
             send(nowNanos, sharedDurable, block);
         }
-        return block != null && next < log.log.end() ? nowNanos : sentAt + group.heartbeatNanos();
+        return block != null && next < log.log.end() ? nowNanos : dueNanos(sharedDurable);
+    }
+
+    /** When an append is due though it has no entries. */
+    private long dueNanos(long sharedDurable) {
+        // A follower that knows the leader's sync works out the commit itself.
+        boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
+        long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.heartbeatNanos()) : 0;
+        return sentAt + (news ? newsNanos : group.heartbeatNanos());
     }
 
     private void restart(Cursor from) {
@@ -185,5 +197,8 @@ final class FollowerFeed {
             nextChain = block.chainAt(next);
         }
         link.send();
+        if (!atLeisure && SyncPace.XF) {
+            link.hurry();
+        }
     }
 }

@@ -13,6 +13,7 @@ final class SyncPace {
     private static final long GAP_NANOS = 4_000_000;
     private static final int MOST_GATHERED_BYTES = 64 * 1024;
 
+    static final boolean XF = System.getenv("XF") != null;
     private final Host host;
     private final String service;
     private final boolean sharesHost;
@@ -25,16 +26,19 @@ final class SyncPace {
         sharesHost = !host.mesh().spec().isSpread();
     }
 
+    /** Whether no request waits for this follower. */
+    boolean isAtLeisure() {
+        Source source = host.source(service);
+        return sharesHost && (source == null || !host.isAwaited(source));
+    }
+
     /** Returns when it must be called again. */
     long flush(Log log, boolean urgent, long nowNanos) {
         if (log.durable() == log.end()) {
             return Agent.IDLE;
         }
-        if (sharesHost && !urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES) {
-            Source source = host.source(service);
-            if (source == null || !host.isAwaited(source)) {
-                return flushAt;
-            }
+        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES && isAtLeisure()) {
+            return flushAt;
         }
         if (log.end() != flushedEnd) {
             flushedEnd = log.end();

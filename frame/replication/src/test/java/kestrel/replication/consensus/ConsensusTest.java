@@ -260,6 +260,7 @@ class ConsensusTest {
                     .flag(offered.isEmpty())
                     .varint(0)
                     .i32(Cursor.START.chain())
+                    .flag(false)
                     .flag(false);
             from.send();
             offered.add(fields[6]);

@@ -22,6 +22,7 @@ final class Gathering {
     private long gapNanos;
     private long dueNanos;
     private boolean holding;
+    private boolean quiet = true;
 
     /** Says whether the attachments' new requests wait. If not, the caller sends them in this step. */
     boolean review(List<Attachment> attachments, boolean urgent, long nowNanos) {
@@ -51,9 +52,10 @@ final class Gathering {
             long perMilli = requests / ((nowNanos - sinceNanos) / 1_000_000);
             long wantedNanos = (perMilli - BUSY_PER_MILLI) * GAP_NANOS_PER_REQUEST;
             gapNanos = perMilli < QUIET_PER_MILLI ? 0 : Math.clamp(wantedNanos, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
+            quiet = perMilli < QUIET_PER_MILLI;
             sinceNanos = nowNanos;
             requests = 0;
         }
-        dueNanos = nowNanos + gapNanos;
+        dueNanos = nowNanos + (quiet ? 0 : Math.max(gapNanos, kestrel.platform.X.gap()));
     }
 }

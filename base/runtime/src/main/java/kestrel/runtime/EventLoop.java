@@ -202,6 +202,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     @Override
     public Worker newUrgentWorker(String name) {
         urgentWorkers.add(newWorker(name));
+        workers.getLast().urgent = true;
         return urgentWorkers.getLast();
     }
 
@@ -393,7 +394,8 @@ public final class EventLoop implements Platform, AutoCloseable {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+        long most = kestrel.platform.X.on(kestrel.platform.X.L) ? 3_000_000 : LINGER_NANOS;
+        while (spentNanos < Math.min(waitNanos, most) && (idle = netty.runNow() == 0)) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
@@ -404,7 +406,7 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     /** While the loop rests it waits on no socket, so that no sender pays for waking it. */
     private void block(long waitNanos) {
-        if (turns == null) {
+        if (turns == null || !kestrel.platform.X.on(kestrel.platform.X.N)) {
             netty.run(waitNanos);
             return;
         }

@@ -24,6 +24,9 @@ final class ProcessEnds implements AutoCloseable {
 
     /** False if it cannot be told, as for a process that has already gone. */
     boolean hasBegun(long processId) {
+        if (!kestrel.platform.X.on(kestrel.platform.X.D)) {
+            return OldEnds.hasBegun(processId);
+        }
         try {
             fileOf(processId).read(stat.clear(), 0);
         } catch (IOException _) {

@@ -11,6 +11,8 @@ import kestrel.platform.Worker;
 final class ThreadWorker implements Worker {
     private final EventLoop loop;
     private final ExecutorService executor;
+    private final java.util.concurrent.atomic.AtomicInteger queued = new java.util.concurrent.atomic.AtomicInteger();
+    volatile boolean urgent;
 
     ThreadWorker(EventLoop loop, String name) {
         this.loop = loop;
@@ -22,12 +24,20 @@ final class ThreadWorker implements Worker {
 
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> done) {
+        queued.incrementAndGet();
         executor.execute(() -> {
             try {
+                queued.decrementAndGet();
                 // After a failed write or sync, later tasks could make a hole look durable.
                 if (loop.isDelivering()) {
                     T result = task.get();
                     loop.post(() -> done.accept(result));
+                    if (urgent && loop.polls() && kestrel.platform.X.on(kestrel.platform.X.W)) {
+                        long until = System.nanoTime() + 500_000;
+                        while (queued.get() == 0 && System.nanoTime() < until) {
+                            Thread.yield();
+                        }
+                    }
                 }
             } catch (RuntimeException | Error e) {
                 loop.fail(e);

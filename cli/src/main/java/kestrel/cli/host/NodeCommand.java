@@ -62,7 +62,7 @@ public final class NodeCommand implements Runnable {
         if (isAloneOnHost(folder, name)) {
             loop.useWholeHost();
         }
-        if (System.getenv().getOrDefault("XR", "").contains(role.name())) {
+        if (role == Role.GATEWAY) {
             loop.gatherEvents();
         }
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;

@@ -204,7 +204,7 @@ final class Sequencer {
                 log.commit() <= lossProvedAfter,
                 "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
         finishRounds();
-        if (partner.hasThread()) {
+        if (partner.hasThread() && !(kestrel.platform.X.on(kestrel.platform.X.U) && inbox.isEmpty())) {
             // The machine then works while this thread sends.
             feedMachine(nowNanos);
         }
@@ -268,7 +268,7 @@ final class Sequencer {
         if (!isRationed) {
             takeRequests();
         }
-        boolean atLeisure = inbox.isEmpty() && running.isEmpty();
+        boolean atLeisure = inbox.isEmpty() && running.isEmpty() && !(kestrel.platform.X.on(kestrel.platform.X.S) && nowNanos >= sealAt());
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
         if (census.isMatchingStalled()) {
             told.report(feedback, filling);

@@ -138,7 +138,7 @@ final class FollowerFeed {
     private long dueNanos(long sharedDurable) {
         // A follower that knows the leader's sync works out the commit itself.
         boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
-        long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.heartbeatNanos()) : 0;
+        long newsNanos = atLeisure && kestrel.platform.X.on(kestrel.platform.X.F) ? Math.min(LEISURELY_NEWS_NANOS, group.heartbeatNanos()) : 0;
         return sentAt + (news ? newsNanos : group.heartbeatNanos());
     }
 
@@ -197,7 +197,7 @@ final class FollowerFeed {
             nextChain = block.chainAt(next);
         }
         link.send();
-        if (!atLeisure && SyncPace.XF) {
+        if (!atLeisure && kestrel.platform.X.on(kestrel.platform.X.H)) {
             link.hurry();
         }
     }

@@ -13,7 +13,7 @@ final class SyncPace {
     private static final long GAP_NANOS = 4_000_000;
     private static final int MOST_GATHERED_BYTES = 64 * 1024;
 
-    static final boolean XF = System.getenv("XF") != null;
+    static final boolean XF = true;
     private final Host host;
     private final String service;
     private final boolean sharesHost;

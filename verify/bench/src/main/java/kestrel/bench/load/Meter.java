@@ -18,6 +18,8 @@ final class Meter {
     private long fromNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long withdrawn;
+    private long firstSlot;
+    private final Latency[] slots = java.util.stream.Stream.generate(Latency::new).limit(310).toArray(Latency[]::new);
     private long longestStallNanos;
 
     Meter(int pairs) {
@@ -120,6 +122,11 @@ final class Meter {
     }
 
     Summary finish(long stoppedNanos, long nowNanos) {
+        for (int i = 0; i < slots.length; i++) {
+            if (slots[i].count() > 0) {
+                summary.latency("slot" + (firstSlot + i)).add(slots[i]);
+            }
+        }
         summary.longestGapNanos = gaps.longestNanos(nowNanos);
         summary.elapsedNanos = Math.max(0, Math.max(stoppedNanos, lastAnswerNanos) - fromNanos);
         return summary;
@@ -132,6 +139,13 @@ final class Meter {
     private void waited(long flight, long nowNanos) {
         long nanos = nowNanos - Flight.intendedNanos(flight);
         summary.result(Flight.is(flight, Flight.CANCELS), nanos);
+        long slot = Flight.intendedNanos(flight) / 200_000_000;
+        if (firstSlot == 0) {
+            firstSlot = slot - 1;
+        }
+        if (slot >= firstSlot && slot - firstSlot < slots.length) {
+            slots[(int) (slot - firstSlot)].record(nanos);
+        }
         summary.timeline.result(Flight.intendedNanos(flight) - fromNanos, nanos);
         if (Flight.phase(flight) != 0) {
             phases.get(Flight.phase(flight) - 1).record(nanos);

@@ -12,6 +12,8 @@ final class Backlog {
     private static final long FEEDBACK_PATIENCE_MICROS = 3000;
     /** Longer than the results of one giant request take. */
     private static final long FEEDBACK_LOST_MICROS = 200_000;
+    /** Longer than those of a wave of them, on all shards. */
+    private static final long WAVE_MICROS = 600_000;
 
     private Backlog() {}
 
@@ -51,7 +53,7 @@ final class Backlog {
      * which is more than most traffic causes, and still more if that has not kept up.
      */
     private static long mostFeedbackBytes(long ageMicros, long queuedBytes) {
-        if (ageMicros < FEEDBACK_LOST_MICROS && queuedBytes <= Inbox.FLOOD_BYTES) {
+        if (ageMicros < WAVE_MICROS && queuedBytes <= Inbox.FLOOD_BYTES) {
             return LARGE_BYTES / 2;
         }
         return Math.clamp(2L * LARGE_BYTES * ageMicros / FEEDBACK_LOST_MICROS, 2L * LARGE_BYTES, FAR_BYTES);

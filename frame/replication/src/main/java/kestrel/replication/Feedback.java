@@ -38,6 +38,7 @@ final class Feedback {
     private boolean whole;
     private int nextSource;
     private long owedBytes;
+    private boolean hasLongEntry;
     /** Of the last batch that logs any. */
     private long loggedStamp;
 
@@ -87,6 +88,11 @@ final class Feedback {
         return owedBytes;
     }
 
+    /** Whether, after the last {@link #take}, an entry was waiting that will keep the machine busy for milliseconds. */
+    boolean hasLongEntry() {
+        return hasLongEntry;
+    }
+
     boolean isPastSplit() {
         return reducer.isPastSplit();
     }
@@ -123,6 +129,7 @@ final class Feedback {
         long bytesLeft = bytes;
         reducer.follow(listing);
         boolean more = false;
+        hasLongEntry = false;
         int first = nextSource;
         for (int i = 0; i < streams.length; i++) {
             int source = first + i < streams.length ? first + i : first + i - streams.length;
@@ -135,9 +142,13 @@ final class Feedback {
                 watermarks[source] = Math.max(watermarks[source], streams[source].watermark());
                 moved.set(source);
             }
-            more |= canTake(source, commitStamp);
+            if (canTake(source, commitStamp)) {
+                more = true;
+                hasLongEntry |= streams[source].entry().remaining() >= Backlog.LARGE_BYTES;
+            }
         }
         owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros, queuedBytes);
+        round.isLong = bytes - bytesLeft >= Backlog.LARGE_BYTES && queuedBytes <= Inbox.FLOOD_BYTES;
         report(round);
         return more;
     }

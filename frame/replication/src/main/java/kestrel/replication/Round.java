@@ -35,6 +35,9 @@ final class Round {
     /** False for a round that only seals. */
     boolean works;
 
+    /** Whether its feedback takes so long that the next round should be filled only after it. */
+    boolean isLong;
+
     long stamp;
 
     // How things stood when it was sent off.

@@ -238,7 +238,7 @@ final class Sequencer {
         if (log.log.end() != end) {
             return nowNanos;
         }
-        if (running.size() >= ROUNDS_AHEAD) {
+        if (isMachineBusy()) {
             return Agent.IDLE;
         }
         long requestsDue =
@@ -262,11 +262,15 @@ final class Sequencer {
     }
 
     private void feedMachine(long nowNanos) {
-        if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
+        if (isMachineBusy() || nowNanos < nextRoundAt()) {
             return;
         }
         if (!isRationed) {
             takeRequests();
+        }
+        if (feedback.hasLongEntry() && !filling.inputs.isEmpty() && inbox.bytes() <= Inbox.FLOOD_BYTES) {
+            // An entry cannot be divided, and the requests' batch should not wait for its end.
+            sendOff(true, nowNanos);
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
@@ -278,6 +282,10 @@ final class Sequencer {
             sendOff(true, nowNanos);
         }
         workAt = more ? nowNanos : workAt;
+    }
+
+    private boolean isMachineBusy() {
+        return running.size() >= ROUNDS_AHEAD || (!running.isEmpty() && running.getLast().isLong);
     }
 
     private void takeRequests() {
@@ -447,6 +455,7 @@ final class Sequencer {
             }
             workAt = round.leftWork ? 0 : workAt;
             round.inputs.clear();
+            round.isLong = false;
             unused.push(round);
         }
     }

@@ -10,7 +10,7 @@ import kestrel.protocol.TimeInForce;
 /**
  * One sender's part in a crash, which comes every 25 seconds. For 14, small bids gather below the market. Then all
  * quotes are pulled, and for the last ten, waves of market sells sweep those bids on every pair at once. In a
- * panic the bids crowd the busiest pairs, a wave comes only every half second, and small sells follow each.
+ * panic the bids crowd the busiest pair, a wave comes only every half second, and small sells follow each.
  */
 final class Crash {
     /** How far ordinary bids retreat, to be below all the small ones. */
@@ -86,11 +86,11 @@ final class Crash {
 
     private void bid(Request request) {
         traders.pickRetail();
-        holders[traders.pair] = traders.account;
         if (panics) {
-            traders.pickRetailBuyer();
+            traders.goHome();
         }
         bids[traders.pair]++;
+        holders[traders.pair] = traders.account;
         long price = Traffic.price(Side.BUY, NEAREST_TICKS + random.nextInt(LEVELS));
         request.limit(traders.account, ids.getAsLong(), traders.pair, Side.BUY, TimeInForce.GTC, price, 1);
     }
@@ -109,7 +109,7 @@ final class Crash {
     private void sell(Script script, long parts, long ofParts) {
         for (int pair = 0; pair < bids.length; pair++) {
             long lots = bids[pair] * parts / ofParts;
-            if (lots > 0 && holders[pair] != 0) {
+            if (lots > 0) {
                 bids[pair] -= lots;
                 long seller = traders.pickMaker() ? traders.account : holders[pair];
                 script.add(Kind.REQUEST).market(seller, ids.getAsLong(), pair, Side.SELL, lots, 0);

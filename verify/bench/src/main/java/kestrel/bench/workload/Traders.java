@@ -13,7 +13,6 @@ final class Traders {
     private static final double LISTED_SHARE = 0.85;
 
     private static final int TABLE_SIZE = 1 << 14;
-    private static final int BUYER_TRIES = 32;
 
     /** The last pick. */
     long account;
@@ -78,20 +77,9 @@ final class Traders {
         pair = busiest ? 0 : population.heldPair(account, random.nextInt() >>> 1);
     }
 
-    /** A retail account that can pay on a pair which is picked as a market maker's is. */
-    void pickRetailBuyer() {
-        int wanted = makerPairs[random.nextInt(TABLE_SIZE)];
-        for (int tries = 0; tries < BUYER_TRIES; tries++) {
-            pickRetail();
-            if (quoteOf(pair) == quoteOf(wanted)) {
-                pair = wanted;
-                return;
-            }
-        }
-    }
-
-    private int quoteOf(int pairId) {
-        return population.listing().pairs().get(pairId).quote();
+    /** Moves a retail pick to its account's home pair, which for a quarter of them is the busiest. */
+    void goHome() {
+        pair = population.homePair(account);
     }
 
     /** What an order on the picked pair costs. */

@@ -13,7 +13,8 @@ final class Backlog {
     /** Longer than the results of one giant request take. */
     private static final long FEEDBACK_LOST_MICROS = 200_000;
     /** Longer than those of a wave of them, on all shards. */
-    private static final long WAVE_MICROS = 600_000;
+    private static final long WAVE_MICROS = System.getenv().getOrDefault("V", "").contains("w") ? 600_000 : 200_000;
+    static final boolean SEP = System.getenv().getOrDefault("V", "").contains("s");
 
     private Backlog() {}
 

@@ -148,7 +148,7 @@ final class Feedback {
             }
         }
         owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros, queuedBytes);
-        round.isLong = bytes - bytesLeft >= Backlog.LARGE_BYTES && queuedBytes <= Inbox.FLOOD_BYTES;
+        round.isLong = Backlog.SEP && bytes - bytesLeft >= Backlog.LARGE_BYTES && queuedBytes <= Inbox.FLOOD_BYTES;
         report(round);
         return more;
     }

@@ -268,7 +268,7 @@ final class Sequencer {
         if (!isRationed) {
             takeRequests();
         }
-        if (feedback.hasLongEntry() && !filling.inputs.isEmpty() && inbox.bytes() <= Inbox.FLOOD_BYTES) {
+        if (Backlog.SEP && feedback.hasLongEntry() && !filling.inputs.isEmpty() && inbox.bytes() <= Inbox.FLOOD_BYTES) {
             // An entry cannot be divided, and the requests' batch should not wait for its end.
             sendOff(true, nowNanos);
         }

@@ -201,7 +201,7 @@ final class Admission {
             return shortOfMoney(from, request, pastBarrier);
         }
         long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
-        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
+        if (!sweeps.hasRoom(from.throttle.keyTag, pair.shard(), reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
         if (reserve != NONE) {
@@ -323,7 +323,7 @@ final class Admission {
             return deny(from, request, Reason.RATE_LIMITED);
         }
         long reach = sweeps.reach(request);
-        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
+        if (!sweeps.hasRoom(from.throttle.keyTag, pair.shard(), reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
         request.expiresByTimer = false;

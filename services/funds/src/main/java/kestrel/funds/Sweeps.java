@@ -4,17 +4,23 @@ import kestrel.protocol.Request;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
 import kestrel.state.LeaderContext;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Paces each key's takers by the resting orders that they could meet. Its large ones have a {@link WorkWindow} apart, so
- * that one account's sweep does not hold up the key's ordinary trading.
+ * Paces each key's takers by the resting orders that they could meet. A {@link WorkWindow} for each shard bounds what others
+ * wait behind there, and a wider one for the venue bounds what funds and the gateways have to catch up on. A key's large takers have
+ * windows apart, so that one account's sweep does not hold up its ordinary trading.
  */
 final class Sweeps {
     // As a shard caps them.
     private static final long MAX_TRADES = 100_000;
     private static final long MAX_OWN_ORDERS = 1000;
 
+    /** A crash sweeps all shards at once. Its results yield to requests, so they may take longer than one shard's. */
+    private static final long VENUE_TRADES = (System.getenv().getOrDefault("V", "").contains("p") ? 4 : 1) * MAX_TRADES;
+
+    private static final int VENUE = -1;
     private static final long LARGE = 16_384;
     /** Takers use the books up, so with fewer open orders than this all of them together can do little. */
     private static final int DEEP_VENUE_ORDERS = 1 << 17;
@@ -23,8 +29,9 @@ final class Sweeps {
     private final LeaderContext context;
     private final Waiters waiters;
     private final DepthSample depth;
-    private final Long2ObjectHashMap<WorkWindow> small = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<WorkWindow> large = new Long2ObjectHashMap<>();
+    // By key, and then by shard or VENUE.
+    private final Long2ObjectHashMap<Int2ObjectHashMap<WorkWindow>> small = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Int2ObjectHashMap<WorkWindow>> large = new Long2ObjectHashMap<>();
 
     Sweeps(FundsState state, LeaderContext context, Waiters waiters) {
         this.state = state;
@@ -48,20 +55,19 @@ final class Sweeps {
         return met > 1 ? met : 0;
     }
 
-    boolean hasRoom(long keyTag, long reach) {
-        return reach == 0 || window(keyTag, reach).isOpen();
+    boolean hasRoom(long keyTag, int shard, long reach) {
+        return reach == 0 || (window(keyTag, shard, reach).isOpen() && window(keyTag, VENUE, reach).isOpen());
     }
 
     /** Takers use a book up, so however many are on their way, they meet no more than it holds. A fok may leave it as it was. */
     void onSent(long keyTag, Request taker, long reach) {
         if (reach > 0) {
             boolean isFok = taker.tif == TimeInForce.FOK;
-            window(keyTag, reach)
-                    .add(
-                            2 * DepthSample.bookOf(taker) + (isFok ? 1 : 0),
-                            state.pair(taker.pair).shard(),
-                            reach,
-                            isFok ? Long.MAX_VALUE : depth.ordersWithinPriceOf(taker));
+            int place = 2 * DepthSample.bookOf(taker) + (isFok ? 1 : 0);
+            int shard = state.pair(taker.pair).shard();
+            long together = isFok ? Long.MAX_VALUE : depth.ordersWithinPriceOf(taker);
+            window(keyTag, shard, reach).add(place, shard, reach, together);
+            window(keyTag, VENUE, reach).add(place, shard, reach, together);
         }
     }
 
@@ -75,13 +81,11 @@ final class Sweeps {
         return taker.options.selfTrade() == SelfTrade.CANCEL_MAKER ? MAX_OWN_ORDERS : 0;
     }
 
-    private WorkWindow window(long keyTag, long reach) {
-        Long2ObjectHashMap<WorkWindow> windows = reach < LARGE ? small : large;
-        WorkWindow window = windows.get(keyTag);
-        if (window == null) {
-            window = new WorkWindow(state.lanes, context, waiters, MAX_TRADES);
-            windows.put(keyTag, window);
-        }
-        return window;
+    private WorkWindow window(long keyTag, int shard, long reach) {
+        return (reach < LARGE ? small : large)
+                .computeIfAbsent(keyTag, (long _) -> new Int2ObjectHashMap<>())
+                .computeIfAbsent(
+                        shard,
+                        (int _) -> new WorkWindow(state.lanes, context, waiters, shard == VENUE ? VENUE_TRADES : MAX_TRADES));
     }
 }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,6 +40,9 @@ import kestrel.protocol.Stamp;
 public final class Readiness {
     /** A twin that is further behind would keep clients waiting once it is alone. */
     private static final long LAG_MICROS = 500_000;
+
+    /** A funds member is not live during an election, such as the one in which it hands over for its lease. */
+    private static final long ELECTION_NANOS = 3_000_000_000L;
 
     private final Site site;
     private final Survey survey;
@@ -84,20 +88,31 @@ public final class Readiness {
     }
 
     private static void await(Site site, String name, Function<Readiness, Optional<String>> obstacle) {
+        ProcessSpec process = site.folder.member(name);
+        AtomicLong servedNanos = new AtomicLong(System.nanoTime());
         site.await("the others to cover for " + name, () -> {
             Readiness now = new Readiness(site);
-            return obstacle.apply(now).or(() -> now.leaseObstacle(site.folder.member(name)));
+            boolean live = now.serves(process);
+            if (live) {
+                servedNanos.set(System.nanoTime());
+            }
+            boolean mayBeInElection =
+                    now.outlooks.containsKey(name) && System.nanoTime() - servedNanos.get() < ELECTION_NANOS;
+            return obstacle.apply(now).or(() -> now.leaseObstacle(process, live || mayBeInElection));
         });
     }
 
-    /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
-    private Optional<String> leaseObstacle(ProcessSpec process) {
-        String name = process.name();
-        boolean serves = process.role() == Role.GATEWAY
-                ? isLive(List.of(name))
-                : Site.status(survey, name).stream()
+    private boolean serves(ProcessSpec process) {
+        return process.role() == Role.GATEWAY
+                ? isLive(List.of(process.name()))
+                : Site.status(survey, process.name()).stream()
                         .anyMatch(status ->
                                 status.live() || status.services().stream().anyMatch(ServiceStatus::live));
+    }
+
+    /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
+    private Optional<String> leaseObstacle(ProcessSpec process, boolean serves) {
+        String name = process.name();
         StopPermit permit = new StopPermit(site, survey);
         if (!serves) {
             var _ = permit.obstacle(name, List.of());

@@ -17,13 +17,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **A WebSocket's timer of 1 s fired on a live connection**, once, with no fault staged and a load average of 150. Funds stamped the connection's order at once, but its reports reached the client 2.9 s later,
   and another connection to that gateway waited 2 s. Pings go the same way, so the client had nothing to answer. Whether the gateway's thread was starved or held up by a bug is not known.
 
-## Seen once in auctions
-
-A model tester saw each of these once, at `b4da2586`. Neither has been repeated, or has a case.
-
-- **`venue halt` and then `venue open` ended a breaker's pause early.** The manual gives that effect only to `pair state`.
-- **HTTP's `since` returned trades of a long uncross whose `time_us` is before it.** All of an uncross's trades have the time of its start. `since` seems to select them by when their piece was booked, as `--from` and `--to` do.
-
 ## Elections in the scenarios of one key, on a crowded host
 
 These ran at 3,000 requests a second on 32 cores with a load average of 75 to 215, where the generator itself stalled for 35 to 320 ms. The failure timeout is 120 ms.

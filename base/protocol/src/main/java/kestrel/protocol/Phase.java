@@ -10,7 +10,7 @@ public enum Phase {
     AUCTION,
     /** It collects until the breaker's pause is over. */
     BREAKER,
-    /** The pair was stopped while it collected, so its book may be crossed. */
+    /** The pair was stopped while it collected, so its book may be crossed. A breaker's pause runs on meanwhile. */
     SUSPENDED;
 
     public boolean collects() {
@@ -27,7 +27,7 @@ public enum Phase {
         return switch (state) {
             case AUCTION -> AUCTION;
             case HALTED, CANCEL_ONLY, OTHER -> collects() ? SUSPENDED : CONTINUOUS;
-            case OPEN, POST_ONLY -> this == BREAKER && !pauseIsOver ? BREAKER : CONTINUOUS;
+            case OPEN, POST_ONLY -> (this == BREAKER || this == SUSPENDED) && !pauseIsOver ? BREAKER : CONTINUOUS;
         };
     }
 }

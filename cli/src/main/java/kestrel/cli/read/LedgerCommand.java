@@ -31,9 +31,10 @@ public final class LedgerCommand implements Runnable {
         try (Ledger ledger = new Ledger(dir.open().spec());
                 CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
             Columns columns = new Columns(ledger.listing(), out);
-            ledger.forEachRecord(wanted.toStamp(), (stamp, kind, record) -> {
+            ledger.forEachRecord((stamp, kind, record) -> {
                 records++;
-                if (stamp >= wanted.fromStamp()) {
+                long time = record.timeStamp(stamp);
+                if (time >= wanted.fromStamp() && time < wanted.toStamp()) {
                     String name = Columns.kindOf(kind, record);
                     record.postings((account, asset, units) -> {
                         out.number(records)

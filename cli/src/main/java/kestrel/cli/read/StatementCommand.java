@@ -43,11 +43,18 @@ public final class StatementCommand implements Runnable {
         if (account < 0) {
             throw new CommandException("--account cannot be negative");
         }
-        Search search = period.limit(Search.of(Search.Topic.STATEMENT, account, 0));
+        Search search = period.limit(Search.of(Search.Topic.ACCOUNT, account, 0));
         try (History history = Clients.history(dir.open())) {
             History.Moment now = history.now();
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
                 Statement statement = new Statement(now.listing(), out);
+                // A search of its own, since a long uncross from before the period can be booked after its first
+                // posting.
+                if (search.fromStamp() > 0) {
+                    Search earlier = Search.of(Search.Topic.STATEMENT, account, 0)
+                            .between(search.fromStamp(), search.fromStamp());
+                    now.readLedger(earlier, statement::add);
+                }
                 now.readLedger(search, statement::add);
                 statement.close();
             }

@@ -73,7 +73,11 @@ final class LedgerSearch {
 
     private void search(Stretch stretch) {
         long end = stretch.to().position();
-        if (stretch.firstStamp() >= search.toStamp()) {
+        if (stretch.firstStamp() >= search.toStamp() && stretch.lastStamp() < search.endStamp()) {
+            position = end;
+            return;
+        }
+        if (stretch.firstStamp() >= search.endStamp()) {
             ended = true;
             return;
         }
@@ -143,18 +147,21 @@ final class LedgerSearch {
     private void take(long at, int wantedBytes) {
         Entry entry = ledger.at(at, wantedBytes);
         readBytes += entry.end() - at;
-        ended = entry.stamp() >= search.toStamp();
+        ended = entry.stamp() >= search.endStamp();
         position = ended ? at : entry.end();
-        boolean early = entry.stamp() < search.fromStamp();
-        if (ended || (early && search.topic() != Search.Topic.STATEMENT)) {
+        boolean sumsEarlier = search.topic() == Search.Topic.STATEMENT;
+        if (ended || (entry.stamp() < search.fromStamp() && !sumsEarlier)) {
             return;
         }
         writer.wrap(kept.clear(), reader.wrap(entry.payload()).lane());
         while (reader.hasNext()) {
             LedgerRecord kind = reader.next();
-            if (early) {
-                reader.postings(open);
-            } else if (isWanted(kind)) {
+            long time = search.topic() == Search.Topic.GAP ? entry.stamp() : reader.timeStamp(entry.stamp());
+            if (time < search.fromStamp()) {
+                if (sumsEarlier) {
+                    reader.postings(open);
+                }
+            } else if (time < search.toStamp() && isWanted(kind)) {
                 keep(kind);
             }
         }

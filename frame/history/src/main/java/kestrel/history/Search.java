@@ -9,12 +9,21 @@ import kestrel.protocol.client.Accounts;
  *
  * @param owner an account, or for {@link Topic#TRADE} a pair
  * @param id a client order id, or a trade's number
- * @param fromStamp of the first entry wanted
+ * @param fromStamp of the first entry wanted, or in the ledger the time of the first record
  * @param toStamp just after the last
+ * @param endStamp no entry of the ledger is read from here on. Up to here, any may hold a long uncross's trades from before {@code toStamp}
  * @param accounts only for {@link Topic#FEED} and {@link Topic#GAP}
  * @param position where the search goes on from: zero, and then each page's {@link Page#next}
  */
-public record Search(Topic topic, long owner, long id, long fromStamp, long toStamp, Accounts accounts, long position) {
+public record Search(
+        Topic topic,
+        long owner,
+        long id,
+        long fromStamp,
+        long toStamp,
+        long endStamp,
+        Accounts accounts,
+        long position) {
     public enum Topic {
         /** Every record that posts to the account. */
         ACCOUNT,
@@ -28,7 +37,7 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
         FEED,
         /** See {@link Search#latest}. */
         LATEST,
-        /** The same in small pages, since a gateway's own thread reads them. */
+        /** The same by entries' stamps, as a cursor counts, and in small pages, since a gateway's own thread reads them. */
         GAP,
         /** The retirements of a batch of transfers. The owner and the id are the halves of its id's digest. */
         RETIRED_BATCH,
@@ -44,15 +53,15 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
 
     /** Over all time. */
     public static Search of(Topic topic, long owner, long id) {
-        return new Search(topic, owner, id, 0, Long.MAX_VALUE, Accounts.none(), 0);
+        return new Search(topic, owner, id, 0, Long.MAX_VALUE, Long.MAX_VALUE, Accounts.none(), 0);
     }
 
     public static Search gapOf(Accounts accounts) {
-        return new Search(Topic.GAP, 0, 0, 0, Long.MAX_VALUE, accounts, 0);
+        return new Search(Topic.GAP, 0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
     }
 
     public static Search feedOf(Accounts accounts) {
-        return new Search(Topic.FEED, 0, 0, 0, Long.MAX_VALUE, accounts, 0);
+        return new Search(Topic.FEED, 0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
     }
 
     /**
@@ -62,19 +71,25 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
      * @param skipped how many to leave out at the start
      */
     public static Search latest(long account, int count, long newestStamp, long skipped, long toStamp) {
-        return new Search(Topic.LATEST, account, count, newestStamp, toStamp, Accounts.none(), skipped);
+        return new Search(Topic.LATEST, account, count, newestStamp, toStamp, toStamp, Accounts.none(), skipped);
     }
 
     public Search between(long from, long to) {
-        return new Search(topic, owner, id, from, to, accounts, position);
+        return new Search(topic, owner, id, from, to, topic == Topic.GAP ? to : endStamp, accounts, position);
+    }
+
+    /** As if the log ended just before this stamp. */
+    public Search before(long stamp) {
+        return new Search(
+                topic, owner, id, fromStamp, Math.min(toStamp, stamp), Math.min(endStamp, stamp), accounts, position);
     }
 
     public Search from(long next) {
-        return new Search(topic, owner, id, fromStamp, toStamp, accounts, next);
+        return new Search(topic, owner, id, fromStamp, toStamp, endStamp, accounts, next);
     }
 
     public void write(Encoder out) {
-        out.code(topic).varint(owner).varint(id).i64(fromStamp).i64(toStamp);
+        out.code(topic).varint(owner).varint(id).i64(fromStamp).i64(toStamp).i64(endStamp);
         if (topic.hasAccounts()) {
             accounts.write(out);
         }
@@ -87,6 +102,7 @@ public record Search(Topic topic, long owner, long id, long fromStamp, long toSt
                 topic,
                 in.varint(),
                 in.varint(),
+                in.i64(),
                 in.i64(),
                 in.i64(),
                 topic.hasAccounts() ? Accounts.read(in) : Accounts.none(),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * entry that concerns the key. A sum is an account, an asset, and the net of the stretch's postings to them.
  *
  * @param lastEntry the position of the entry that ends at {@code to}, by which the file is known to fit the ledger
+ * @param firstStamp the earliest time of any record, which for a long uncross is before its entry's stamp
  */
 record Stretch(long from, Cursor to, long lastEntry, long firstStamp, long lastStamp, int bucketBits) {
     static final int OFFSET_BITS = 25;

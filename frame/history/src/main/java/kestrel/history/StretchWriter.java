@@ -6,7 +6,6 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
-import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
@@ -41,6 +40,7 @@ final class StretchWriter {
     private final PostingSink post = this::post;
     private long from;
     private long offset;
+    private long firstStamp;
 
     StretchWriter(Folder folder, String process, int stretchBytes) {
         this.folder = folder;
@@ -60,9 +60,9 @@ final class StretchWriter {
             }
         }
         Entry entry = ledger.at(from, LogFiles.BULK_BYTES);
-        long firstStamp = entry.stamp();
+        firstStamp = entry.stamp();
         for (offset = 0; ; entry = ledger.at(from + offset, LogFiles.BULK_BYTES)) {
-            index(entry.payload());
+            index(entry);
             if (entry.end() >= from + bytes) {
                 break;
             }
@@ -94,10 +94,11 @@ final class StretchWriter {
         }
     }
 
-    private void index(Decoder payload) {
-        reader.wrap(payload);
+    private void index(Entry entry) {
+        reader.wrap(entry.payload());
         while (reader.hasNext()) {
             LedgerRecord kind = reader.next();
+            firstStamp = Math.min(firstStamp, reader.timeStamp(entry.stamp()));
             if (kind == LedgerRecord.TRADE) {
                 LedgerTrade trade = reader.trade;
                 fileOrder(trade.makerAccount, trade.makerOrder);

@@ -23,6 +23,7 @@ import kestrel.platform.Worker;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Fill;
@@ -49,7 +50,7 @@ class LedgerSearchTest {
 
     /** A retired batch has the negative of its id in place of a trade's number. */
     private record Written(
-            long stamp, LedgerRecord kind, List<Posting> postings, List<List<Long>> orders, long tradeSeq) {}
+            long time, long stamp, LedgerRecord kind, List<Posting> postings, List<List<Long>> orders, long tradeSeq) {}
 
     private final SimDisk disk = new SimDisk(new Random(1));
     private final Folder indexFolder = new Folder(disk, "index", 7);
@@ -70,7 +71,7 @@ class LedgerSearchTest {
     void anIndexedSearchReadsOnlyTheEntriesThatItNeeds() {
         writeLedger(1);
         indexAll();
-        Search late = Search.of(Search.Topic.STATEMENT, BUSY, 0).between(ENTRIES - 5, Long.MAX_VALUE);
+        Search late = Search.of(Search.Topic.STATEMENT, BUSY, 0).between(Stamp.at(ENTRIES - 5), Long.MAX_VALUE);
         try (DiskFile first = disk.open(new Folder(disk, "ledger1", 7).numbered(0, ".segment"))) {
             first.write(0, new byte[SEGMENT_BYTES], 0, SEGMENT_BYTES);
         }
@@ -150,13 +151,15 @@ class LedgerSearchTest {
         for (Accounts accounts : List.of(
                 Accounts.range(BUSY, BUSY), Accounts.range(5, 9).plus(Accounts.range(8, 30)), Accounts.modulo(7, 3))) {
             require(Search.gapOf(accounts));
-            require(Search.feedOf(accounts).between(ENTRIES / 3, ENTRIES / 2));
+            require(Search.gapOf(accounts).between(Stamp.at(ENTRIES / 3), Stamp.at(ENTRIES / 2)));
+            require(Search.feedOf(accounts).between(Stamp.at(ENTRIES / 3), Stamp.at(ENTRIES / 2)));
         }
         Random random = new Random(3);
         for (int i = 0; i < 40; i++) {
             long account = i < 8 ? i % 2 : random.nextInt(ACCOUNTS);
-            long from = random.nextInt(ENTRIES);
-            require(Search.of(Search.Topic.STATEMENT, account, 0).between(from, from + random.nextInt(ENTRIES)));
+            long from = Stamp.at(random.nextInt(ENTRIES));
+            require(Search.of(Search.Topic.STATEMENT, account, 0)
+                    .between(from, from + Stamp.at(random.nextInt(ENTRIES))));
             require(Search.of(Search.Topic.ACCOUNT, account, 0));
             requireLatest(account, 1 + i * 25, i % 3 == 0 ? Long.MAX_VALUE : from, i % 5);
             require(Search.of(Search.Topic.ORDER, account, random.nextInt(5)));
@@ -205,7 +208,7 @@ class LedgerSearchTest {
             int wanted = asset;
             assertThat(opening.getOrDefault(asset, 0L))
                     .isEqualTo(written.stream()
-                            .filter(record -> record.stamp < search.fromStamp())
+                            .filter(record -> record.time < search.fromStamp())
                             .flatMap(record -> record.postings.stream())
                             .filter(posting -> posting.account == search.owner() && posting.asset == wanted)
                             .mapToLong(Posting::units)
@@ -214,8 +217,9 @@ class LedgerSearchTest {
     }
 
     private static boolean matches(Search search, Written record) {
-        return record.stamp >= search.fromStamp()
-                && record.stamp < search.toStamp()
+        long selectedBy = search.topic() == Search.Topic.GAP ? record.stamp : record.time;
+        return selectedBy >= search.fromStamp()
+                && selectedBy < search.toStamp()
                 && switch (search.topic()) {
                     case SLICES, CHECKPOINT -> false;
                     case ACCOUNT, STATEMENT ->
@@ -238,6 +242,7 @@ class LedgerSearchTest {
         LedgerTrade trade = reader.trade;
         return kind == LedgerRecord.TRADE
                 ? new Written(
+                        Stamp.at(trade.timeMicros(stamp)),
                         stamp,
                         kind,
                         postings,
@@ -246,6 +251,7 @@ class LedgerSearchTest {
                                 List.of(trade.takerAccount, trade.takerOrder)),
                         trade.tradeSeq)
                 : new Written(
+                        stamp,
                         stamp,
                         kind,
                         postings,
@@ -267,7 +273,11 @@ class LedgerSearchTest {
                 new AtOnce());
         written.clear();
         LedgerTrade trade = new LedgerTrade();
-        for (long stamp = 1; stamp <= ENTRIES; stamp++) {
+        for (long micros = 1; micros <= ENTRIES; micros++) {
+            long stamp = Stamp.at(micros);
+            // As the late pieces of long uncrosses.
+            trade.inUncross = micros % 7 == 0;
+            trade.uncrossMicros = trade.inUncross ? Math.max(1, micros - random.nextInt(400)) : 0;
             Encoder entry = new Encoder();
             LedgerWriter writer = new LedgerWriter().wrap(entry, 0);
             for (int left = random.nextInt(1, 16); left > 0; left--) {

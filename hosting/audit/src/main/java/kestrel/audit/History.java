@@ -135,7 +135,6 @@ public final class History implements AutoCloseable {
             return wiring.venue().listing();
         }
 
-        /** The opening balances are complete by the first page that has entries. */
         public void readLedger(Search search, Consumer<Page> pages) {
             read(wiring.venue().placement().settlementIndex(), search, pages);
         }
@@ -187,8 +186,7 @@ public final class History implements AutoCloseable {
         }
 
         private Page page(String service, List<String> copies, Search search) {
-            return History.this.page(
-                    service, copies, stamp, search.between(search.fromStamp(), Math.min(search.toStamp(), stamp + 1)));
+            return History.this.page(service, copies, stamp, search.before(stamp + 1));
         }
     }
 }

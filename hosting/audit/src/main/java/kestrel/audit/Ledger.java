@@ -39,18 +39,18 @@ public final class Ledger implements AutoCloseable {
 
     /** In the ledger's order. It waits for settlement as long as that keeps moving. */
     public void forEachTrade(TradeSink sink) {
-        forEachRecord(Long.MAX_VALUE, (stamp, kind, record) -> {
+        forEachRecord((stamp, kind, record) -> {
             if (kind == LedgerRecord.TRADE) {
                 sink.trade(record.timeMicros(stamp), record.trade);
             }
         });
     }
 
-    /** As {@link #forEachTrade}, for every record before a stamp. */
-    public void forEachRecord(long endStamp, LedgerVisitor visitor) {
+    /** As {@link #forEachTrade}, for every record. */
+    public void forEachRecord(LedgerVisitor visitor) {
         LedgerReader reader = new LedgerReader();
         try (Entries entries = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
-            while (entries.next() && entries.stamp() < endStamp) {
+            while (entries.next()) {
                 reader.wrap(entries.payload()).visit(entries.stamp(), visitor);
             }
         } catch (Violation | Unreadable | Overtaken e) {

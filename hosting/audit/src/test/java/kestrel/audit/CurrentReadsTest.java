@@ -48,7 +48,7 @@ class CurrentReadsTest {
             credited.clear();
             venue.deposit("listed", 2);
             try (Ledger ledger = new Ledger(spec)) {
-                ledger.forEachRecord(Long.MAX_VALUE, transfers);
+                ledger.forEachRecord(transfers);
             }
             assertThat(credited).hasSize(OPENING + 2).endsWith(2L);
         }

@@ -41,9 +41,9 @@ final class Phases {
         return rows.get(pair, PAUSE_END);
     }
 
-    /** For an auction that no time ends, or its suspension. */
+    /** Only an operator's auction replaces a pause. A halt does not, so the pause may still be on after it. */
     void collect(int pair, Phase phase) {
-        set(pair, phase, 0);
+        set(pair, phase, phase == Phase.AUCTION ? 0 : pauseEndMicros(pair));
         report(pair, Kind.entering(phase), 0, 0);
     }
 

@@ -85,6 +85,35 @@ class BreakerRulesTest {
     }
 
     @Test
+    void aPauseOutlastsAHaltOfTheVenue() {
+        haltDuringAPause();
+        desk.at(20_000).list(PAIR);
+        assertThat(desk.prompt(false, 0)).containsExactly("breaker takes 7 until 31000");
+        assertThat(desk.at(30_999).prompt(false, 0)).isEmpty();
+        assertThat(desk.at(31_000).prompt(false, 0)).startsWith("uncross takes 8: 1@50");
+    }
+
+    @Test
+    void aPauseRunsOutDuringAHalt() {
+        haltDuringAPause();
+        desk.at(31_000).list(PAIR);
+        assertThat(desk.prompt(false, 0)).startsWith("uncross takes 7: 1@50");
+    }
+
+    @Test
+    void openingTheHaltedPairItselfEndsItsPause() {
+        haltDuringAPause();
+        assertThat(desk.change(PAIR)).startsWith("uncross takes 7: 1@50");
+    }
+
+    private void haltDuringAPause() {
+        desk.limit(1, BUY, 1, 50);
+        desk.limit(2, SELL, 1, 50);
+        desk.list(PAIR.withState(PairState.HALTED));
+        assertThat(desk.prompt(false, 0)).containsExactly("suspended takes 6");
+    }
+
+    @Test
     void newFeesLeaveAPauseAloneButAnOperatorCanEndOrProlongIt() {
         desk.limit(1, BUY, 1, 50);
         desk.limit(2, SELL, 1, 50);

@@ -273,6 +273,7 @@ final class ReferenceShard {
         Phase phase = phases.getOrDefault(pair, Phase.CONTINUOUS);
         PairState state = terms(pair).state();
         if (state == PairState.AUCTION) {
+            pauseEnds.remove(pair);
             if (phases.put(pair, Phase.AUCTION) != Phase.AUCTION) {
                 report(pair, Kind.AUCTION, 0, 0, 0);
             }
@@ -281,11 +282,13 @@ final class ReferenceShard {
                 phases.put(pair, Phase.SUSPENDED);
                 report(pair, Kind.SUSPENDED, 0, 0, 0);
             }
-        } else if (phase == Phase.BREAKER
-                ? endsPause || nowMicros >= pauseEnds.getOrDefault(pair, 0L)
-                : collects(pair)) {
+        } else if (collects(pair) && (endsPause || nowMicros >= pauseEnds.getOrDefault(pair, 0L))) {
             phases.put(pair, Phase.CONTINUOUS);
+            pauseEnds.remove(pair);
             uncross(pair);
+        } else if (phase == Phase.SUSPENDED) {
+            phases.put(pair, Phase.BREAKER);
+            report(pair, Kind.BREAKER, 0, 0, pauseEnds.getOrDefault(pair, 0L));
         }
     }
 

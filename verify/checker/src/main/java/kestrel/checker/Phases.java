@@ -107,7 +107,11 @@ final class Phases {
     /** Call it once an uncross has made its trades. */
     void take(long pairSeq, PhaseStep step) {
         Phase next = step.phase();
-        if (next == Phase.BREAKER) {
+        if (next == Phase.BREAKER && phase == Phase.SUSPENDED) {
+            if (step.endsAtMicros() != pauseEndsMicros || step.venueMicros() >= pauseEndsMicros) {
+                violation(Promise.BREAKER, "pair_seq " + pairSeq + " is " + step + ", but no such pause was suspended");
+            }
+        } else if (next == Phase.BREAKER) {
             judgeTrip(pairSeq, step);
             stoppedAt = 0;
             pauseEndsMicros = step.endsAtMicros();
@@ -119,6 +123,7 @@ final class Phases {
             violation(Promise.AUCTIONS, "pair_seq " + pairSeq + " is " + step + ", but the pair was not collecting");
         }
         latestMicros = step.venueMicros();
+        pauseEndsMicros = next == Phase.AUCTION || next == Phase.UNCROSS ? 0 : pauseEndsMicros;
         phase = next == Phase.REFERENCE ? phase : next;
         if (!collects()) {
             releaseTick();

@@ -185,6 +185,30 @@ class AuctionPromisesTest {
         assertThat(check(history + "phase 0 4 BREAKER 0 0 520").passed()).isEqualTo(outside);
     }
 
+    @ParameterizedTest
+    @CsvSource({"519, 520, true", "519, 521, false", "520, 520, false"})
+    void aPauseGoesOnAfterAHaltOnlyUntilItsOwnEnd(long opened, long end, boolean right) {
+        String history = """
+                funded 1 0 100000
+                funded 2 1 10000
+                asked 0 REFERENCE 100
+                time 20
+                phase 0 1 REFERENCE 100 0 0
+                limit 1 1 0 BUY GTC 89 1
+                accepted 1 1 0 0 890
+                resting 1 1 0 2 BUY 89 1
+                limit 2 1 0 SELL GTC 80 1
+                accepted 2 1 0 0 100
+                resting 2 1 0 3 SELL 80 1
+                phase 0 4 BREAKER 0 0 520
+                asked 0 SUSPENDED 0
+                phase 0 5 SUSPENDED 0 0 0
+                time %d
+                phase 0 6 BREAKER 0 0 %d
+                """.formatted(opened, end);
+        assertThat(check(history).passed()).isEqualTo(right);
+    }
+
     /** A bid is a price and lots. An offer has negative lots. */
     @ParameterizedTest
     @CsvSource({

@@ -87,6 +87,11 @@ public final class LedgerReader {
         return kind == LedgerRecord.TRADE ? trade.timeMicros(stamp) : Stamp.micros(stamp);
     }
 
+    /** The same as a stamp, by which the record belongs to a period. */
+    public long timeStamp(long stamp) {
+        return timeMicros(stamp) < Stamp.micros(stamp) ? Stamp.at(timeMicros(stamp)) : stamp;
+    }
+
     public Pair pair() {
         return Objects.requireNonNull(pair);
     }

@@ -47,3 +47,5 @@ This fix still trusted a key's own dates and ids together, which [a later one](c
 The log record of a replace or mass cancel marked `once` grows by about 10 bytes, and its row by 40. Two more flags of a request pass from doors to funds.
 
 **Tests.** `ResentTest`, `OnceTest`, and `FixCopiesTest.norAfterAnotherSessionsMassCancelThatWasSlowToBeResent`. Tests that had required `too_old` at once require 0.4.0's refusal again.
+
+**Ended in 0.6.0.** The proof above assumed that a copy must be able to act. [A retry now never does](../one-identity.md), and these mechanisms and their tests are gone.

@@ -16,3 +16,5 @@ Sessions of the Java client and FIX number their requests, and a WebSocket can d
 **Cost.** None, as nothing has changed.
 
 **Test.** `ResentTest.anotherKeysDatesAndIdsShowNothingWithinTheSkew` requires the refusal.
+
+**Ended in 0.6.0.** The proof above assumed that a copy must be able to act. [A retry now never does](../one-identity.md), and these mechanisms and their tests are gone.

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import kestrel.platform.Platform;
 import kestrel.protocol.Request;
-import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +23,6 @@ public final class Proxy {
     private long question;
     private long asked;
     private long answered;
-    /** When the firm could first send, by the wall clock. */
-    private long readyMicros = Long.MAX_VALUE;
 
     Proxy(Client client, Platform platform, List<Attachment> attachments, Timers timers, LongConsumer ask) {
         this.client = client;
@@ -76,21 +73,6 @@ public final class Proxy {
         return client.offer(request, tag, isCopy);
     }
 
-    /**
-     * The same for a firm that dates requests by its own clock, and may date a first sending too. What it first sent on this
-     * connection is no copy from an earlier one, and the questions show whether it was early. As in funds, a date counts only
-     * beyond what a clock may be ahead, and not at all if it shows the clock to be further ahead than that.
-     */
-    public boolean offer(Request request, long tag) {
-        request.isStreamed = true;
-        boolean isFromThisConnection = false;
-        if (request.firstSentMicros > 0) {
-            long earliestMicros = request.firstSentMicros - Fate.SKEW_MICROS;
-            isFromThisConnection = earliestMicros > readyMicros && earliestMicros <= platform.wallMicros();
-        }
-        return offer(request, tag, request.resent && !isFromThisConnection);
-    }
-
     /** The question that a new fence waits for. One that was there before the firm could send needs none. */
     long onFenced() {
         return whenAttached.isDone() ? ++question : 0;
@@ -105,15 +87,16 @@ public final class Proxy {
     }
 
     void onNumbered(@Nullable Fence fence, Request request, boolean isCopy) {
-        if (fence != null && !fence.isLifted() && !request.cancels() && fence.meet(request, isCopy, answered)) {
+        if (fence != null
+                && !fence.isLifted()
+                && !request.cancels()
+                && !request.isRetry()
+                && fence.meet(request, isCopy, answered)) {
             timers.allowRestarts();
         }
     }
 
     void step() {
-        if (readyMicros == Long.MAX_VALUE && client.isReady()) {
-            readyMicros = platform.wallMicros();
-        }
         if (!whenAttached.isDone()
                 && (client.isReady()
                         || (!attachments.isEmpty() && attachments.stream().allMatch(Attachment::isStarted)))) {

@@ -262,6 +262,11 @@ final class MessageStore {
         return (firstOrigin + (int) seq) | Integer.MIN_VALUE;
     }
 
+    /** Its {@link kestrel.protocol.OrderField#SEQUENCE}. */
+    long sequenceOf(long seq) {
+        return ((long) (firstOrigin >>> 2) << Integer.SIZE) + seq;
+    }
+
     /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
     void beginAt(long logonSeq) {
         firstOriginSeq = logonSeq;

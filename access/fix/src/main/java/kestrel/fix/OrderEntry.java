@@ -126,7 +126,7 @@ final class OrderEntry {
                 finish(ticket, true);
             }
         } catch (ClientException e) {
-            deny(ticket, requireNonNull(e.reason()));
+            denyTerms(ticket, requireNonNull(e.reason()));
         } catch (Denied e) {
             deny(ticket, e.reason);
         } catch (InvalidField e) {
@@ -339,6 +339,20 @@ final class OrderEntry {
         offer(ticket, request);
     }
 
+    /** An earlier sending may have come before its pair was listed, and keeps that answer. */
+    private void denyTerms(Ticket ticket, Reason reason) {
+        if ((ticket.possDup || ticket.possResend) && "DG".contains(ticket.type)) {
+            undecided.add(ticket);
+            askFate(
+                    ticket,
+                    ticket.account,
+                    0,
+                    first -> deny(ticket, first.reason() == Reason.UNKNOWN_PAIR ? Reason.UNKNOWN_PAIR : reason));
+        } else {
+            deny(ticket, reason);
+        }
+    }
+
     /** For what the door turns down by what it knows now, which a first copy may not have met. */
     private void turnDown(Ticket ticket, Reason reason) {
         undecided.add(ticket);
@@ -346,11 +360,10 @@ final class OrderEntry {
     }
 
     void offer(Ticket ticket, Request next) {
-        next.resent = ticket.possDup;
         next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
         // Only copies are compared, and only with what can supersede them.
         boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
-        next.with(OrderField.SEQUENCE, compared ? ticket.seq : 0);
+        next.with(OrderField.SEQUENCE, compared ? store.sequenceOf(ticket.seq) : 0);
         offerAsItIs(ticket, next);
     }
 

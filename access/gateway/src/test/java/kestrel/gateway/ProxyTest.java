@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import kestrel.client.Proxy;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.client.Accounts;
-import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
 
 /** A door's client, which acts for a firm that may be gone. */
@@ -66,31 +66,14 @@ class ProxyTest {
     }
 
     @Test
-    void aFirmThatDatesEveryOrderTradesOnOnceItHasHeard() {
-        Door door = new Door();
-        rig.run(6000);
-        fire();
-
-        assertThat(door.sendDated(1, nowMicros())).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.sendDated(2, nowMicros())).isEqualTo("accepted");
-    }
-
-    @Test
-    void aDateThatAFastClockCouldHaveGivenOnAnEarlierConnectionMarksACopy() {
+    void aRetryLiftsNoFence() {
         new Door().user.client.close();
-        long lostMicros = nowMicros();
         rig.venue.fence(SESSION);
         Door door = new Door();
-        rig.run(6000);
 
-        assertThat(door.sendDated(1, lostMicros)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.sendDated(2, lostMicros + Fate.SKEW_MICROS)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.sendDated(3, lostMicros + 4 * Fate.SKEW_MICROS)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.sendDated(4, nowMicros())).isEqualTo("accepted");
+        door.retry(1);
+
+        assertThat(door.send(2, true)).isEqualTo(FIRED);
     }
 
     @Test
@@ -163,10 +146,6 @@ class ProxyTest {
         assertThat(later.story()).contains("1 accepted");
     }
 
-    private long nowMicros() {
-        return rig.world.trueWallMicros();
-    }
-
     private void fire() {
         rig.venue.fence(SESSION);
         rig.backends[0].changeLeader();
@@ -186,11 +165,10 @@ class ProxyTest {
             return send(id, () -> proxy.offer(buy(1, id, 0), id, isCopy));
         }
 
-        String sendDated(long id, long firstSentMicros) {
-            Request order = buy(1, id, 0);
+        void retry(long id) {
+            Request order = buy(1, id, 0).with(RequestOptions.NONE.withOnce());
             order.resent = true;
-            order.firstSentMicros = firstSentMicros;
-            return send(id, () -> proxy.offer(order, id));
+            send(id, () -> proxy.offer(order, id, false));
         }
 
         private String send(long id, BooleanSupplier offer) {

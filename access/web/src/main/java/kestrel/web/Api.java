@@ -61,8 +61,10 @@ final class Api {
     private static void send(Operation operation, Fields fields, Exchange exchange) {
         Shift shift = exchange.connection.shift;
         try {
-            Request request = Requests.read(operation, fields, shift.markets(), new Request());
-            shift.session(exchange.login(), request.cancels()).send(request, fields.pairName(), exchange);
+            Request request = new Request();
+            HttpError badTerms = Requests.read(operation, fields, shift.markets(), request);
+            shift.session(exchange.login(), request.cancels())
+                    .send(new KeySession.Asked(request, new RequestNote(fields.pairName(), badTerms), exchange));
         } catch (HttpError | ClientException e) {
             turnDown(fields, HttpError.of(e), exchange);
         }

@@ -13,7 +13,6 @@ import kestrel.doors.Login;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
-import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.client.Accounts;
 
 /**
@@ -21,7 +20,7 @@ import kestrel.protocol.client.Accounts;
  * many accounts costs the gateway nothing for their other traffic.
  */
 final class KeySession implements ReportListener {
-    private record Asked(Request request, String pairName, Exchange exchange) {}
+    record Asked(Request request, RequestNote note, Exchange exchange) {}
 
     /** No call is sent again once its request has been answered 504. */
     private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
@@ -60,7 +59,7 @@ final class KeySession implements ReportListener {
                         .callTimeout(CALL_TIMEOUT),
                 this);
         var _ = client.whenReady().thenRun(() -> {
-            takeEarly().forEach(one -> send(one.request, one.pairName, one.exchange));
+            takeEarly().forEach(this::send);
         });
     }
 
@@ -73,7 +72,8 @@ final class KeySession implements ReportListener {
         return client.failure() != null;
     }
 
-    void send(Request request, String pairName, Exchange exchange) {
+    void send(Asked asked) {
+        Exchange exchange = asked.exchange;
         usedNanos = shift.nanos();
         if (exchange.isAnswered()) {
             return;
@@ -81,10 +81,10 @@ final class KeySession implements ReportListener {
         if (holder.isEvicted()) {
             exchange.fail(HttpError.noMemory());
         } else if (!client.isReady()) {
-            early.add(new Asked(request, pairName, exchange));
+            early.add(asked);
             count(exchange.heldBytes);
-        } else if (client.offer(request, ++lastTag)) {
-            waiting.put(lastTag, new Asked(request, pairName, exchange));
+        } else if (client.offer(asked.request, ++lastTag)) {
+            waiting.put(lastTag, asked);
             count(exchange.heldBytes);
         } else {
             exchange.fail(HttpError.of(Reason.OVERLOADED, "too many of the key's requests are waiting"));
@@ -109,13 +109,9 @@ final class KeySession implements ReportListener {
             Exchange exchange = asked.exchange;
             count(-exchange.heldBytes);
             exchange.attempt(() -> {
-                HttpError error = Reports.errorOf(answer);
                 Json out = shift.json().object();
-                if (UnlistedPair.isCode(answer.pair)) {
-                    Requests.writeUnlisted(answer, asked.pairName, shift.markets(), out);
-                } else {
-                    Reports.write(answer, shift.markets(), out);
-                }
+                asked.note.write(answer, shift.markets(), out);
+                HttpError error = asked.note.errorOf(answer);
                 exchange.answer(
                         error == null ? 200 : error.status(), (error == null ? out : out.error(error)).endObject());
             });

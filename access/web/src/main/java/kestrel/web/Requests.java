@@ -1,8 +1,8 @@
 package kestrel.web;
 
 import java.util.List;
+import kestrel.client.ClientException;
 import kestrel.client.Markets;
-import kestrel.client.Report;
 import kestrel.client.TermsReader;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -10,6 +10,7 @@ import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.web.Field.OrderType;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a client's fields into a request. Each is marked {@code once}, so that sending it again is always safe. */
 final class Requests {
@@ -22,8 +23,11 @@ final class Requests {
 
     private Requests() {}
 
-    /** Throws a {@code ClientException} with the reason for terms that the venue would reject. Funds judges the pair. */
-    static Request read(Operation operation, Fields fields, Markets markets, Request into) {
+    /**
+     * Returns what is wrong with the terms, if anything. Such a request is left without a quantity, and must still go to funds, which
+     * alone knows whether it was answered before its pair was listed. See {@link RequestNote}.
+     */
+    static @Nullable HttpError read(Operation operation, Fields fields, Markets markets, Request into) {
         long account = fields.count(Field.ACCOUNT);
         long id = fields.count(Field.CLIENT_ORDER_ID);
         int pair = fields.has(Field.PAIR) ? markets.pairOrCode(fields.text(Field.PAIR)) : Request.ALL_PAIRS;
@@ -34,18 +38,17 @@ final class Requests {
             case MASS_CANCEL -> into.massCancel(account, id, pair);
             default -> throw new IllegalArgumentException(operation + " is not a request");
         }
-        new TermsReader().require(into, fields, markets);
         into.firstSentMicros = fields.micros(Field.FIRST_SENT);
         into.resent = fields.flag(Field.RESENT) || fields.has(Field.FIRST_SENT);
-        return into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
-    }
-
-    /** Writes the answer to a request whose pair the gateway does not list, and so knows only by this name. */
-    static void writeUnlisted(Report answer, String pairName, Markets markets, Json out) {
-        Report nameless = answer.copy();
-        nameless.pair = Request.ALL_PAIRS;
-        Reports.write(nameless, markets, out);
-        out.text("pair", pairName);
+        into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
+        try {
+            new TermsReader().require(into, fields, markets);
+            return null;
+        } catch (ClientException e) {
+            into.quantity = 0;
+            into.maxSpend = 0;
+            return HttpError.of(e);
+        }
     }
 
     private static void order(Fields fields, long account, long id, int pair, Request into) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import kestrel.client.Checkpoint;
 import kestrel.client.Client;
@@ -40,7 +39,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private static final int FULL_MESSAGE_BYTES = 16 * 1024;
 
     private static final int MAX_KEPT_BYTES = 96 * 1024;
-    private static final int UNLISTED_BYTES = 320;
+    private static final int NOTE_BYTES = 320;
 
     /** A connection's share of a turn, before the thread's others get theirs and its requests leave for funds. */
     private static final int OPERATIONS_PER_TURN = 96;
@@ -57,8 +56,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private final StreamCalls calls;
     private final ToldCursor toldCursor;
 
-    /** By tag, the pairs that requests on their way have named, and that this gateway does not list. */
-    private final Map<Long, String> unlisted = new HashMap<>(0);
+    /** By tag, for those of the requests on their way that need one. */
+    private final Map<Long, RequestNote> notes = new HashMap<>(0);
 
     private final Runnable endTurn;
     private long lastTag;
@@ -164,9 +163,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     public void onReport(Report report) {
         if (socket.isOpen()) {
             try {
-                if (UnlistedPair.isCode(report.pair)) {
-                    String pairName = Objects.requireNonNull(unlisted.remove(report.tag));
-                    Requests.writeUnlisted(report, pairName, markets(), startReport());
+                RequestNote note = notes.isEmpty() || !report.own ? null : notes.remove(report.tag);
+                if (note != null) {
+                    note.write(report, markets(), startReport());
                 } else {
                     Reports.write(report, markets(), startReport());
                 }
@@ -303,10 +302,10 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     private boolean offer(Operation operation, Fields fields) {
-        Requests.read(operation, fields, markets(), request);
-        boolean taken = proxy.offer(request, ++lastTag);
-        if (taken && UnlistedPair.isCode(request.pair)) {
-            unlisted.put(lastTag, fields.pairName());
+        HttpError badTerms = Requests.read(operation, fields, markets(), request);
+        boolean taken = client.offer(request, ++lastTag);
+        if (taken && (badTerms != null || UnlistedPair.isCode(request.pair))) {
+            notes.put(lastTag, new RequestNote(fields.pairName(), badTerms));
         }
         return taken;
     }
@@ -315,7 +314,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         socket.hold(backlog.heldBytes()
                 + calls.heldBytes()
                 + client.heldBytes()
-                + (long) UNLISTED_BYTES * unlisted.size()
+                + (long) NOTE_BYTES * notes.size()
                 + 2L * largestReportsBytes);
     }
 

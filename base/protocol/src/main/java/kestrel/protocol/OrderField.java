@@ -9,7 +9,8 @@ import java.util.List;
  */
 public enum OrderField implements Field {
     /**
-     * On a FIX request marked once: the {@code MsgSeqNum}, which its copies keep. With it, {@link Request#firstSentMicros} is by
+     * On a FIX request marked once: its {@code MsgSeqNum}, plus a multiple of 2^32 that each reset draws anew.
+     * With it, {@link Request#firstSentMicros} is by
      * the venue's clock, and never too late.
      */
     SEQUENCE(Part.IDENTITY, Rulebook.V0_6),

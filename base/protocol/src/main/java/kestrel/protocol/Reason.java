@@ -43,7 +43,7 @@ public enum Reason {
     ABOVE_MAX_QUANTITY(false),
     /** The gateway has not heard of the pair's listing yet, or funds is in doubt of the time. */
     NOT_READY(true),
-    /** A resent request whose first copy funds may have forgotten, or that a later one has superseded. This copy had no effect, and the first's is not known. */
+    /** A resent request whose first copy funds may have forgotten. This copy had no effect, and the first's is not known. */
     TOO_OLD(false),
     /** It was on its way when its account's orders were cancelled on disconnect. */
     TIMER_FIRED(true),
@@ -55,6 +55,8 @@ public enum Reason {
     NOT_ACTIVE(false),
     /** The pair is in an auction, which takes only orders that can rest. */
     PAIR_AUCTION(false),
+    /** For a retry: no sending of the request has had effect, and none will. Its id is used up. */
+    NOT_RECEIVED(false),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

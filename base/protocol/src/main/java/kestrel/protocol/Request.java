@@ -47,21 +47,16 @@ public final class Request {
     public boolean expiresByTimer;
 
     /**
-     * For a request marked once: an earlier copy may have been refused unseen. If a cancel, replace or mass cancel that is
-     * marked once, and that covers it, may have followed the first, funds refuses it as {@link Reason#OVERLOADED} for a minute,
-     * and then answers {@link Reason#TOO_OLD}.
+     * For a request marked once: this is a retry, and never acts. Funds answers {@link Reason#REPEATED} with the first sending's fate,
+     * or {@link Reason#NOT_RECEIVED}, which uses up the id. A single cancel ignores it.
      */
     public boolean resent;
 
     /**
-     * For a resent request: when its first copy was sent, in microseconds since the Unix epoch, or zero. Without it, funds
-     * answers {@link Reason#TOO_OLD} unless the id is higher than all of the account's that it has forgotten. A mass cancel or
-     * replace may have it from its first sending on, so that copies of other requests can be told to be earlier or later.
+     * For a resent request: when it was first sent, in microseconds since the Unix epoch, or zero. Without it, funds answers
+     * {@link Reason#TOO_OLD} unless the id is higher than all of the account's that it has forgotten.
      */
     public long firstSentMicros;
-
-    /** Set by the WebSocket door, on a request marked once: its session resends what has no answer in the order first sent. */
-    public boolean isStreamed;
 
     /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last. It is neither sent nor logged. */
     public boolean pastRate;
@@ -140,6 +135,16 @@ public final class Request {
         return action != Action.NEW && action != Action.REPLACE;
     }
 
+    /** Whether it only asks for the answer to an earlier sending. See {@link #resent}. */
+    public boolean isRetry() {
+        return resent && options.once() && action != Action.CANCEL;
+    }
+
+    /** Whether a FIX session has sent this order or replace again, to be decided in its turn if it has not been. */
+    public boolean isResentInSession() {
+        return firstSentMicros != 0 && !cancels() && get(OrderField.SEQUENCE) != 0;
+    }
+
     /** Whether it is a removal that a shard made up, and so answers nothing that funds sent. */
     public boolean isMadeByShard() {
         return action == Action.REMOVE && removal == Removal.EXPIRY;
@@ -172,7 +177,6 @@ public final class Request {
         resent = other.resent;
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
-        isStreamed = other.isStreamed;
         return with(other.options);
     }
 
@@ -199,7 +203,6 @@ public final class Request {
         expiresByTimer = false;
         resent = false;
         firstSentMicros = 0;
-        isStreamed = false;
         with(RequestOptions.NONE);
     }
 

@@ -35,7 +35,6 @@ public final class RequestCodec {
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
     private static final long RESENT = MASS_CANCEL << 3;
     private static final long FIRST_SENT = MASS_CANCEL << 4;
-    private static final long STREAMED = MASS_CANCEL << 6;
     private static final long FIELDS = MASS_CANCEL << 10;
 
     private final boolean accepted;
@@ -162,7 +161,6 @@ public final class RequestCodec {
                 | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
                 | (isDated(request) ? FIRST_SENT : 0)
-                | (mayBeCopy(request) && request.isStreamed ? STREAMED : 0)
                 | (fields.isEmpty() ? 0 : FIELDS);
     }
 
@@ -197,8 +195,7 @@ public final class RequestCodec {
         request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
-        request.isStreamed = !accepted && (flags & STREAMED) != 0;
-        long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT | STREAMED);
+        long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
         if (kind != 0 && !request.expiresByTimer) {
             readOtherCancel(kind, in, request);

@@ -32,7 +32,6 @@ class RequestOptionsTest {
         copy.resent = true;
         copy.firstSentMicros = 1234;
         copy.with(OrderField.SEQUENCE, 56);
-        copy.isStreamed = true;
         copy.with(OrderField.ORIGIN, -78);
         copy.with(OrderField.NAME_CHECK, 9);
         copy.with(OrderField.STATES_SIDE, 1);

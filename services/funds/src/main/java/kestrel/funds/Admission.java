@@ -88,6 +88,11 @@ final class Admission {
         return true;
     }
 
+    /** See {@link RepeatCheck#onArrival}. */
+    void onArrival(Attachment from, Request request) {
+        receipts.onArrival(from, request);
+    }
+
     /** Whether it is marked once, and a copy of it has been decided, on any session. */
     boolean isRepeat(Request request) {
         return receipts.repeat(request) == Reason.REPEATED;
@@ -139,17 +144,10 @@ final class Admission {
             if (unusable != null) {
                 return reject(from, request, unusable);
             }
-            long validUntil = request.options.validUntil();
-            if (validUntil != 0
-                    && !state.isPaused()
-                    && request.action != Action.CANCEL
-                    && context.micros() > validUntil) {
-                return reject(from, request, Reason.STALE);
-            }
-            Reason held = receipts.holdBack(from, request);
-            if (held != null) {
-                // The first copy may still be on its way, and must get the same final answer.
-                return held.retryable() ? answerDenied(from, request, held) : reject(from, request, held);
+            // What a paused partition noted now would not reach the one that is being split off.
+            Reason late = state.isPaused() ? null : whyTooLate(from, request);
+            if (late != null) {
+                return reject(from, request, late);
             }
         }
         if (state.isPaused()) {
@@ -205,6 +203,12 @@ final class Admission {
         Verdict accepted = accept(from, request, target);
         sweeps.onSent(from.throttle.keyTag, request, reach);
         return accepted;
+    }
+
+    private @Nullable Reason whyTooLate(Attachment from, Request request) {
+        long validUntil = request.options.validUntil();
+        boolean isStale = validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil;
+        return isStale ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
     /**
@@ -308,9 +312,6 @@ final class Admission {
 
     private Verdict answerDenied(Attachment from, Request request, Reason reason) {
         context.onDenied(reason);
-        if (reason.retryable()) {
-            receipts.onRefused(from, request);
-        }
         recorder.deny(from.slot(), request.number, reason);
         outbox.answer(from, request.number, Sessions.denied(reason));
         return Verdict.NO_EFFECT;
@@ -449,7 +450,6 @@ final class Admission {
         if (tooMany) {
             return reject(from, request, Reason.TOO_MANY_ORDERS);
         }
-        orders = receipts.scopeOf(from, request, orders);
         // Like a cancel, it is never refused if an order would get its first removal.
         Reason refusal = Arrays.stream(orders).allMatch(state.orders::isRemoving)
                 ? refusalOfRepeats(from.throttle, request, orders)
@@ -482,7 +482,7 @@ final class Admission {
     }
 
     private Verdict accept(Attachment from, Request request, int subject) {
-        receipts.onAccepted(from, request, subject);
+        receipts.onAccepted(from, request);
         record(from, request, subject);
         return Verdict.ACCEPTED;
     }

@@ -111,7 +111,7 @@ enum Change {
     ROW_PASSED(1),
     /** Batch, block, the two halves of its digest so far, key tag. Follows its rows. */
     ROWS_DIGESTED(5),
-    /** Order, the five words of a sending, whether it is its source's newest. Follows the acceptance of a replace marked once. */
+    /** Order, the five words of a sending, whether it is its source's newest. Of release 0.5.0, like the next two. */
     REPLACE_NOTED(7),
     /** Account, pair (signed), the same six, date. */
     MASS_CANCEL_NOTED(9),
@@ -131,6 +131,10 @@ enum Change {
     RECEIPTS_COUNTED(2),
     /** Timer, its generation, its milliseconds or how it has ended, the id of a session that has started it or zero. */
     TIMER_ADVANCED(4),
+    /** A FIX session's hash, the sequence of its replace or mass cancel, date. */
+    SEQUENCE_NOTED(3),
+    /** A session's hash, and the account, pair (signed), time and date of its mass cancel marked once. */
+    CUTOFF_NOTED(5),
     /** Shard, whose slice holds a prompt. */
     PROMPTED(1),
     /** Pair, its phase, the end of its pause or zero. */

@@ -21,6 +21,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
@@ -72,12 +73,12 @@ final class FundsLeader implements Leadership {
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
         recorder = new Recorder(state, context, finder, barriers);
-        boolean lacksCopyOrder = state.venue() != null && !state.rules.traceEveryReceipt();
+        Rulebook earlierRules = state.rules.active();
         beginRulesIfDue();
         removals = new Removals(state, context, recorder, finder, waiters);
         receipts = new RepeatCheck(state, context, recorder, capacity);
-        if (lacksCopyOrder) {
-            receipts.onUpgrade();
+        if (state.venue() != null && !earlierRules.includes(Rulebook.V0_6)) {
+            receipts.onUpgradeFrom(earlierRules);
         }
         outbox = new Outbox(context);
 

@@ -464,7 +464,7 @@ public final class FundsState {
             partFills.remove(account, orders.clientOrderId(order));
         }
         if (replaced) {
-            receipts.successors.onOrderEnded(order);
+            receipts.earlierNotes.onOrderEnded(order);
         }
         stakes.dropOrder(account, balance, stake);
         orderCounts[shard]--;

@@ -3,7 +3,6 @@ package kestrel.funds;
 import java.util.Arrays;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
-import kestrel.funds.tables.Sending;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
@@ -227,20 +226,15 @@ public final class Recorder {
         state.receipts.dropOldestPage();
     }
 
-    void noteReplace(int order, Sending sending, boolean isNewest) {
-        sending.write(Change.REPLACE_NOTED.start(body).varint(order)).flag(isNewest);
-        state.receipts.successors.noteReplace(order, sending, isNewest);
+    void noteSequence(long session, long sequence, long date) {
+        Change.SEQUENCE_NOTED.start(body).varint(session).varint(sequence).varint(date);
+        state.receipts.cutoffs.noteSequence(session, sequence, date);
     }
 
-    void noteMassCancel(long account, int pair, Sending sending, boolean isNewest, long date) {
-        Change.MASS_CANCEL_NOTED.start(body).varint(account).signed(pair);
-        sending.write(body).flag(isNewest).varint(date);
-        state.receipts.successors.noteMassCancel(account, pair, sending, isNewest, date);
-    }
-
-    void forgetMassCancel(int slot) {
-        Change.MASS_CANCEL_FORGOTTEN.start(body).varint(slot);
-        state.receipts.successors.forget(slot);
+    void noteCutoff(long session, long account, int pair, long micros, long date) {
+        Change.CUTOFF_NOTED.start(body).varint(session).varint(account).signed(pair);
+        body.varint(micros).varint(date);
+        state.receipts.cutoffs.noteMassCancel(session, account, pair, micros, date);
     }
 
     void serveHistory(long history, long micros) {

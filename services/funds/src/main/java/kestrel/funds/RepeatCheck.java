@@ -4,11 +4,14 @@ import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.ReceiptFile;
 import kestrel.funds.tables.ReceiptShares;
 import kestrel.funds.tables.Receipts;
+import kestrel.funds.tables.ResendCutoffs;
 import kestrel.protocol.Action;
 import kestrel.protocol.History;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class RepeatCheck {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
     private static final long FILING_NANOS = 10_000_000;
 
     /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
@@ -46,9 +50,7 @@ final class RepeatCheck {
     private final Request disguised = new Request();
     private final Capacity capacity;
     private final long firstSecond;
-    private final Precedence precedence;
 
-    private int nextMassCancel;
     private long dueNanos;
     private long seconds;
     private int issued;
@@ -56,7 +58,7 @@ final class RepeatCheck {
     RepeatCheck(FundsState state, LeaderContext context, Recorder recorder, Capacity capacity) {
         this.state = state;
         this.receipts = state.receipts;
-        precedence = new Precedence(state, context, recorder);
+
         firstSecond = receipts.lastDate();
         seconds = firstSecond;
         this.context = context;
@@ -72,7 +74,7 @@ final class RepeatCheck {
         }
         Receipt receipt = receipts.lookUp(request.account, request.clientOrderId);
         if (receipt == null) {
-            return request.resent && isTooOld(request) ? Reason.TOO_OLD : null;
+            return request.isRetry() && isTooOld(request) ? Reason.TOO_OLD : null;
         }
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
@@ -92,7 +94,7 @@ final class RepeatCheck {
     /** Whether an earlier copy could have been taken although there is no receipt: forgotten, or lost with its history. */
     private boolean isTooOld(Request resent) {
         long nowMicros = context.micros();
-        boolean dated = precedence.datedMicros(resent) != 0;
+        boolean dated = resent.firstSentMicros > 0 && resent.firstSentMicros - nowMicros <= Fate.SKEW_MICROS;
         long ageMicros = dated
                 ? nowMicros - resent.firstSentMicros + Fate.SKEW_MICROS
                 : Fate.MAX_WINDOW_SECONDS * MICROS_PER_SECOND;
@@ -123,109 +125,85 @@ final class RepeatCheck {
                 disguised.copyFrom(request), state.pair(request.pair).name());
     }
 
-    /**
-     * The answer to a copy that could otherwise take effect after a cancel, replace or mass cancel that followed its first, or
-     * null. Within the window it is a refusal, which is true even if the copy was the later one, and leaves its sender the id.
-     * An order that is not resent is held back only if a cancel or replace has missed it, and then for good.
-     */
+    /** Makes a retry of a FIX message that its session has gone past. Call it as requests come, as accounts are decided out of order. */
+    void onArrival(Attachment from, Request request) {
+        if (request.isResentInSession() && receipts.cutoffs.hasPassed(nameOf(from), request.get(OrderField.SEQUENCE))) {
+            request.resent = true;
+        }
+    }
+
+    /** Why a request that has no receipt may never act, or null. */
     @Nullable
-    Reason holdBack(Attachment from, Request request) {
-        // A paused partition refuses all, and what it noted now would not reach the one that is being split off.
-        if (!request.options.once() || state.isPaused()) {
-            return null;
+    Reason whyTooLate(Attachment from, Request request) {
+        if (request.isRetry() || (request.isResentInSession() && isCutOff(from, request))) {
+            return Reason.NOT_RECEIVED;
         }
-        if (!request.resent) {
-            return request.action == Action.NEW && wasMissed(request.account, request.clientOrderId, request.pair)
-                    ? Reason.OVERTAKEN
-                    : null;
-        }
-        Receipt mark = markOf(request.account, -request.clientOrderId);
-        mark = mark != null ? mark : markOf(request.account, request.clientOrderId);
-        long markedMicros = mark == null ? context.micros() : mark.markedMicros();
-        if (mark == null && precedence.isLatest(from, request)) {
-            return null;
-        }
-        long datedMicros = precedence.datedMicros(request);
-        if (context.micros() - (datedMicros != 0 ? datedMicros : markedMicros) >= Fate.MIN_WINDOW_MICROS) {
-            return Reason.TOO_OLD;
-        }
-        // Without a date, its next copies would look ever younger.
-        if (mark == null && datedMicros == 0 && hasRoomFor(from.throttle, request)) {
-            mark(from.throttle, request, -request.clientOrderId);
-        }
-        return Reason.OVERLOADED;
+        boolean isMissed = request.options.once() && request.action == Action.NEW && wasMissed(request);
+        return isMissed ? Reason.OVERTAKEN : null;
     }
 
-    /** See {@link Precedence#scopeOf}. */
-    int[] scopeOf(Attachment from, Request massCancel, int[] orders) {
-        return precedence.scopeOf(from, massCancel, orders);
+    /** A replace cannot bring back what a mass cancel took. */
+    private boolean isCutOff(Attachment from, Request request) {
+        return isCutOff(from, request, ResendCutoffs.EVERY_ACCOUNT)
+                || (request.action == Action.NEW && isCutOff(from, request, request.account));
     }
 
-    void onUpgrade() {
-        // A restore leaves the venue halted, so an earlier release has served one that is open.
-        boolean wasServed =
-                state.listing().history() != History.FIRST && !state.listing().isHalted();
-        if (wasServed) {
-            // It kept no date for that. Copies from its last minute are held back as overtaken, and so are never new
-            // either.
-            recorder.serveHistory(
-                    state.listing().history(), Stamp.micros(context.stampFloor()) - Fate.MIN_WINDOW_MICROS);
+    private boolean isCutOff(Attachment from, Request request, long account) {
+        return receipts.cutoffs.wasCancelledByAnother(nameOf(from), account, request.pair, request.firstSentMicros);
+    }
+
+    /** Unlike its short number, it outlasts an eviction. */
+    private static long nameOf(Attachment session) {
+        return session.throttle.keyTag * ODD + session.sessionId;
+    }
+
+    /** Releases before 0.6.0 noted no cutoffs, so their last batch counts as one for every account. */
+    void onUpgradeFrom(Rulebook earlier) {
+        long lastMicros = Stamp.micros(context.stampFloor());
+        // A restore leaves the venue halted, so one that is open has been served. Only since 0.5.0 is that noted.
+        if (!earlier.includes(Rulebook.V0_5)
+                && state.listing().history() != History.FIRST
+                && !state.listing().isHalted()) {
+            recorder.serveHistory(state.listing().history(), lastMicros - Fate.MIN_WINDOW_MICROS);
         }
-        if (wasServed || receipts.bytes() > 0) {
-            precedence.onUpgrade(seconds);
+        if (receipts.bytes() > 0) {
+            recorder.noteCutoff(0, ResendCutoffs.EVERY_ACCOUNT, Request.ALL_PAIRS, lastMicros, seconds);
         }
     }
 
-    void onRefused(Attachment from, Request request) {
-        precedence.onRefused(from, request);
+    /** For a request that is accepted, before it is. */
+    void onAccepted(Attachment from, Request request) {
+        if (!request.options.once()) {
+            return;
+        }
+        count(from.throttle);
+        if (request.action == Action.REPLACE) {
+            noteSequence(from, request);
+        }
+        // A target that funds does not know may be on its way.
+        if (request.action != Action.NEW
+                && state.orders.findTarget(request) == RecordTable.NONE
+                && receipts.lookUp(request.account, request.target) == null
+                && !wasMissed(request)) {
+            miss.cancel(-request.account, idOfMiss(request), request.pair, request.target);
+            keep(from.throttle, miss, Receipt.kind(miss, Fate.State.REJECTED, Reason.OVERTAKEN.ordinal()), 0);
+        }
     }
 
-    /** For a request that is accepted, before it is. The subject is as from {@link FundsState#subjectOf}. */
-    void onAccepted(Attachment from, Request request, int subject) {
-        if (request.options.once()) {
-            count(from.throttle);
-            // A target that funds does not know may be on its way, or have been refused and be sent again.
-            if (request.action != Action.NEW
-                    && receipts.lookUp(request.account, request.target) == null
-                    && state.orders.findTarget(request) == RecordTable.NONE
-                    && !wasMissed(request.account, request.target, request.pair)) {
-                markMiss(from.throttle, request);
-            }
+    private void noteSequence(Attachment from, Request request) {
+        if (request.get(OrderField.SEQUENCE) != 0) {
+            recorder.noteSequence(nameOf(from), request.get(OrderField.SEQUENCE), seconds);
         }
-        precedence.onAccepted(from, request, subject);
+    }
+
+    /** Whether a cancel or replace has missed the request's order. That ages like a receipt, of an account that nobody can name. */
+    private boolean wasMissed(Request request) {
+        return receipts.lookUp(-request.account, idOfMiss(request)) != null;
     }
 
     /** A cancel or replace reaches only its own pair. */
-    private boolean wasMissed(long account, long id, int pair) {
-        Receipt mark = markOf(account, id);
-        return mark != null && (mark.pair() == pair || markOf(account, idOnPair(id, pair)) != null);
-    }
-
-    /** An id's mark has one pair, so a miss on another gets a mark of its own. */
-    private void markMiss(Throttle key, Request cause) {
-        if (markOf(cause.account, cause.target) == null) {
-            mark(key, cause, cause.target);
-        } else {
-            miss.cancel(-cause.account, idOnPair(cause.target, cause.pair), cause.pair, cause.target);
-            keep(key, miss, Receipt.kind(miss, Fate.State.REJECTED, Reason.OVERTAKEN.ordinal()), 0);
-        }
-    }
-
-    private static long idOnPair(long id, int pair) {
-        return (id + (pair + 1L) * 0x9E37_79B9_7F4A_7C15L) | Long.MIN_VALUE;
-    }
-
-    private @Nullable Receipt markOf(long account, long id) {
-        return receipts.lookUp(-account, id);
-    }
-
-    /**
-     * Notes that a cancel or replace has missed this id or, if it is negated, that an undated copy with it was held back. The
-     * mark ages like any receipt, under an account that nobody can name.
-     */
-    private void mark(Throttle key, Request cause, long id) {
-        miss.cancel(-cause.account, id, cause.pair, id);
-        keep(key, miss, Receipt.kindOfMark(miss, id > cause.clientOrderId), context.micros());
+    private static long idOfMiss(Request request) {
+        return (request.order() + (request.pair + 1L) * ODD) | Long.MIN_VALUE;
     }
 
     boolean hasRoomFor(Throttle key, Request request) {
@@ -255,7 +233,8 @@ final class RepeatCheck {
         if (request.options.once()) {
             long kind = Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal());
             keep(from.throttle, request, kind, orders.length);
-            precedence.onMassCancel(from, request, orders, seconds);
+            noteSequence(from, request);
+            recorder.noteCutoff(nameOf(from), request.account, request.pair, context.micros(), seconds);
         }
     }
 
@@ -277,20 +256,10 @@ final class RepeatCheck {
         for (int left = most / RECEIPTS_PER_PAGE; left > 0 && isOldestPageDue(); left--) {
             recorder.dropReceiptPage();
         }
-        forgetMassCancels(most);
+
         boolean more = finished == most || isOldestPageDue();
         dueNanos = more ? nowNanos : nowNanos + FILING_NANOS;
         return more;
-    }
-
-    private void forgetMassCancels(int slots) {
-        int limit = receipts.successors.massCancelSlotLimit();
-        for (int left = Math.min(slots, limit - 1); left > 0; left--) {
-            nextMassCancel = nextMassCancel + 1 < limit ? nextMassCancel + 1 : 1;
-            if (receipts.successors.isDue(nextMassCancel)) {
-                recorder.forgetMassCancel(nextMassCancel);
-            }
-        }
     }
 
     private boolean isOldestPageDue() {

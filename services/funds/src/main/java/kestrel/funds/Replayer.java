@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.funds.tables.Sending;
+import kestrel.funds.tables.EarlierResendNotes.Sending;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
@@ -204,11 +204,15 @@ final class Replayer {
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
             case ROW_PASSED -> state.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
-            case REPLACE_NOTED -> state.receipts.successors.noteReplace(count(), sending(), number() != 0);
+            case REPLACE_NOTED -> state.receipts.earlierNotes.noteReplace(count(), sending(), number() != 0);
             case MASS_CANCEL_NOTED ->
-                state.receipts.successors.noteMassCancel(
+                state.receipts.earlierNotes.noteMassCancel(
                         number(), (int) Decoder.unzigzag(number()), sending(), number() != 0, number());
-            case MASS_CANCEL_FORGOTTEN -> state.receipts.successors.forget(count());
+            case MASS_CANCEL_FORGOTTEN -> state.receipts.earlierNotes.forget(count());
+            case SEQUENCE_NOTED -> state.receipts.cutoffs.noteSequence(number(), number(), number());
+            case CUTOFF_NOTED ->
+                state.receipts.cutoffs.noteMassCancel(
+                        number(), number(), (int) Decoder.unzigzag(number()), number(), number());
             case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
             case CLEARED -> state.clearings.end(number());
             case ROOM_RECEIVED -> state.balances.addRoom(count(), number());

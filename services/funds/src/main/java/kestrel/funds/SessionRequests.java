@@ -284,8 +284,9 @@ public final class SessionRequests {
         if (admission.repeatAnswer(from, request)) {
             return;
         }
+        admission.onArrival(from, request);
         Reason fault = admission.fault(sender, request);
-        if (fault == null && fences.stops(from.slot(), request.account) && !request.cancels()) {
+        if (fault == null && fences.stops(from.slot(), request.account) && !request.cancels() && !request.isRetry()) {
             fault = Reason.TIMER_FIRED;
         }
         // Resends are free.

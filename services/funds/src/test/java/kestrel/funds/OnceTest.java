@@ -40,14 +40,12 @@ class OnceTest extends Story {
         answers(cancel(2, BTC_USD, 1).with(ONCE), cancel(3, BTC_USD, 1).with(ONCE));
         failOver();
 
-        assertThat(answers(resent(1), resent(4))).containsExactly("overloaded", "locked 50");
-        passMillis(Fate.MIN_WINDOW_SECONDS * 1000);
-        assertThat(answers(resent(1))).containsExactly("too_old");
-        assertThat(fate(1).reason()).isEqualTo(Reason.TOO_OLD);
+        assertThat(answers(resent(1), resent(4))).containsOnly("not_received");
+        assertThat(fate(1).reason()).isEqualTo(Reason.NOT_RECEIVED);
         assertThat(answers(buy(1, BTC_USD, 10, 5).with(ONCE), resent(1)))
                 .as("the first copy comes late")
                 .containsOnly("repeated");
-        assertThat(openIds()).containsExactly(4L);
+        assertThat(openIds()).isEmpty();
     }
 
     private static Request resent(long id) {
@@ -275,7 +273,7 @@ class OnceTest extends Story {
         datedAsRecent.firstSentMicros = group.micros - 50_000_000;
         assertThat(answers(resent(7), datedAsRecent))
                 .as("neither can have been forgotten")
-                .containsOnly("locked 50");
+                .containsOnly("not_received");
     }
 
     private long cancelUntilRefused(long firstId) {

@@ -14,13 +14,12 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Fate;
-import kestrel.state.RecordTable;
 import org.junit.jupiter.api.Test;
 
-/** Resent copies whose first left no receipt. */
+/** Requests that are sent again, or come late. */
 class ResentTest extends Story {
     private static final RequestOptions ONCE = RequestOptions.NONE.withOnce();
-    private static final String HELD = "overloaded";
+    private static final String NOT_RECEIVED = "not_received";
     private static final long UNDATED = 0;
     private static final long HASH = 0x7ABC_1234_5678_9DEFL;
 
@@ -30,230 +29,100 @@ class ResentTest extends Story {
     }
 
     @Test
-    void anOrderThatMayBeFromBeforeAMassCancelThatCoversItIsRefused() {
-        long before = group.micros - 1;
-        answers(massCancel(10, BTC_USD));
-        failOver();
-        assertThat(answers(order(9, UNDATED), order(8, before), order(11, before), order(HASH, UNDATED)))
-                .containsOnly(HELD);
-        assertThat(answers(order(HASH + 1, before + Fate.SKEW_MICROS)))
-                .as("the client's clock may be ahead")
-                .containsExactly(HELD);
-        assertThat(answers(order(5000, UNDATED)))
-                .as("its id may be from another counter")
-                .containsExactly(HELD);
-        assertThat(answers(resent(buy(7, ETH_USD, 1, 1), before))).containsExactly("locked 1");
-
-        answers(massCancel(12, Request.ALL_PAIRS));
-        assertThat(answers(resent(buy(6, ETH_USD, 1, 1), before))).containsExactly(HELD);
-    }
-
-    @Test
-    void itIsTooOldOnlyAfterTheWindowAndUntilThenItsSenderMayPlaceItAnew() {
-        long before = group.micros - 1;
-        answers(massCancel(10, BTC_USD));
-        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED)))
-                .containsOnly(HELD);
-        skipSeconds(Fate.MIN_WINDOW_SECONDS - 2);
-        failOver();
-        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED)))
-                .containsOnly(HELD);
-        assertThat(answers(buy(7, BTC_USD, 1, 1).with(ONCE))).containsExactly("locked 1");
-        skipSeconds(3);
-        assertThat(answers(order(7, before), order(8, before), order(5000, UNDATED), order(5001, UNDATED)))
-                .containsExactly("repeated", "too_old", "too_old", "locked 1");
-    }
-
-    @Test
-    void anOrderFromAfterItIsTaken() {
-        answers(massCancel(10, BTC_USD));
-        skipSeconds(6);
-        assertThat(answers(order(HASH, group.micros))).containsExactly("locked 1");
-
-        long clientsTime = group.micros - 3_000_000;
-        answers(streamed(resent(massCancel(13, ETH_USD), clientsTime)));
-        failOver();
-        assertThat(answers(
-                        streamed(resent(buy(2, ETH_USD, 1, 1), clientsTime)),
-                        streamed(resent(buy(3, ETH_USD, 1, 1), clientsTime + 1))))
-                .as("a stream's dates are from one clock")
-                .containsExactly(HELD, "locked 1");
-    }
-
-    @Test
-    void aKeysOwnDatesAndIdsShowNothingWithinTheSkewEither() {
-        long aheadMicros = group.micros + 2_000_000;
-        answers(massCancel(100, BTC_USD), resent(massCancel(101, ETH_USD), group.micros));
-        assertThat(answers(order(5000, aheadMicros), resent(buy(5001, ETH_USD, 1, 1), aheadMicros)))
-                .containsOnly(HELD);
-    }
-
-    @Test
-    void anotherKeysDatesAndIdsShowNothingWithinTheSkew() {
-        long aheadMicros = group.micros + 2_000_000;
-        FakeClient risk = FakeClient.attached(venue, 0, new Key("risk", "", Key.Access.TRADE, ANN, ANN), 5);
-        risk.send(resent(massCancel(10, BTC_USD), group.micros));
-        venue.run();
-        assertThat(answers(order(11, aheadMicros))).containsExactly(HELD);
-
-        answers(resent(massCancel(12, BTC_USD), aheadMicros - 1));
-        assertThat(answers(order(13, aheadMicros)))
-                .as("its own key's mass cancel does not hide the other")
-                .containsExactly(HELD);
-        skipSeconds(6);
-        assertThat(answers(order(14, group.micros))).containsExactly("locked 1");
-    }
-
-    @Test
-    void idsShowNothingOnceAnEarlierOrderHasHadAHigherOne() {
-        answers(buy(4999, BTC_USD, 1, 1), streamed(massCancel(100, BTC_USD)));
-        assertThat(answers(order(5000, group.micros + 2_000_000), streamed(order(5001, UNDATED))))
-                .containsOnly(HELD);
-
-        group.pressure = Reason.DISK_FULL;
-        assertThat(answers(buy(6000, ETH_USD, 1, 1).with(ONCE))).containsExactly("disk_full");
-        group.pressure = null;
-        answers(streamed(massCancel(101, ETH_USD)));
-        assertThat(answers(streamed(resent(buy(6001, ETH_USD, 1, 1), UNDATED)))).containsExactly(HELD);
-
-        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
-        assertThat(answers(resent(buy(6000, ETH_USD, 1, 1), UNDATED))).containsExactly("too_old");
-        assertThat(group.machine().state().receipts.successors.versionFor(buy(1, ETH_USD, 1, 1), RecordTable.NONE))
-                .as("the mass cancel takes no room any more")
-                .isZero();
-    }
-
-    @Test
-    void aStreamOrdersOnlyItsOwnRequestsAndOnlyByTheirDates() {
-        answers(streamed(resent(massCancel(10, BTC_USD), group.micros)), streamed(massCancel(20, ETH_USD)));
-        long aheadMicros = group.micros + 2_000_000;
-        failOver();
-        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
-        long number = other.send(streamed(order(12, aheadMicros)));
-        assertThat(answers(
-                        streamed(order(9, UNDATED)),
-                        streamed(order(11, UNDATED)),
-                        streamed(resent(buy(5000, ETH_USD, 1, 1), aheadMicros)),
-                        streamed(order(13, aheadMicros))))
-                .containsExactly(HELD, HELD, HELD, "locked 1");
-        assertThat(other.answer(number)).isEqualTo(HELD);
-    }
-
-    @Test
-    void aLaterMassCancelHidesNothingThatAnEarlierOneShowed() {
-        answers(massCancel(7, BTC_USD), streamed(resent(massCancel(200, BTC_USD), group.micros - 2)));
-        assertThat(answers(streamed(order(201, UNDATED)), streamed(order(202, group.micros - 1))))
-                .containsOnly(HELD);
-
-        answers(buy(5000, ETH_USD, 1, 1), massCancel(100, ETH_USD));
-        answers(massCancel(101, ETH_USD));
-        assertThat(answers(resent(buy(5001, ETH_USD, 1, 1), group.micros + 2_000_000)))
-                .containsExactly(HELD);
-        skipSeconds(Fate.MIN_WINDOW_SECONDS + 1);
-        assertThat(answers(resent(buy(5002, ETH_USD, 1, 1), UNDATED))).containsExactly(HELD);
-        answers(massCancel(5003, ETH_USD));
-        skipSeconds(Fate.MIN_WINDOW_SECONDS + 1);
-        assertThat(answers(resent(buy(5004, ETH_USD, 1, 1), UNDATED)))
-                .as("the ids have only raced")
-                .containsExactly("locked 1");
-    }
-
-    @Test
-    void aFixSessionsNumbersOrderItsRequestsWhateverTheirDatesAndIds() {
-        long early = group.micros - 10_000_000;
-        answers(numbered(massCancel(HASH, BTC_USD), 900));
-        failOver();
-        assertThat(answers(numbered(order(2, early), 899), numbered(order(1, early), 901)))
-                .containsExactly(HELD, "locked 1");
-
-        answers(numbered(massCancel(HASH + 1, BTC_USD), 3));
-        assertThat(answers(numbered(order(3, early), 2), numbered(order(4, early), 4)))
-                .as("after a reset")
-                .containsExactly(HELD, "locked 1");
-        assertThat(answers(order(5, group.micros + 2_000_000)))
-                .as("the same key's other requests have another clock")
-                .containsExactly(HELD);
-    }
-
-    @Test
-    void aResentMassCancelLeavesWhatItsKeyHasPlacedSinceItWasRefused() {
-        group.pressure = Reason.DISK_FULL;
-        assertThat(answers(massCancel(2, BTC_USD))).containsExactly("disk_full");
-        group.pressure = null;
+    void aRetryGetsItsFirstSendingsAnswerOrUsesUpItsId() {
         answers(buy(1, BTC_USD, 1, 1).with(ONCE));
-        FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 5)
-                .send(buy(3, BTC_USD, 1, 1).with(ONCE));
-        venue.run();
-        assertThat(answers(resent(massCancel(2, BTC_USD), UNDATED))).containsExactly("locked 1");
-        assertThat(openIds()).containsExactly(1L);
 
-        answers(resent(massCancel(4, BTC_USD), group.micros - 10_000_000));
-        assertThat(openIds())
-                .as("a date alone spares nothing, as its clock may be behind")
-                .isEmpty();
+        assertThat(answers(
+                        order(1, UNDATED),
+                        order(2, UNDATED),
+                        order(HASH, group.micros),
+                        resent(replace(3, BTC_USD, 1, 2, 1), UNDATED)))
+                .containsExactly("repeated", NOT_RECEIVED, NOT_RECEIVED, NOT_RECEIVED);
+        failOver();
+
+        assertThat(answers(
+                        buy(2, BTC_USD, 1, 1).with(ONCE),
+                        replace(3, BTC_USD, 1, 2, 1).with(ONCE),
+                        order(2, UNDATED)))
+                .as("the first sendings come late")
+                .containsOnly("repeated");
+
+        assertThat(openIds()).containsExactly(1L);
     }
 
     @Test
-    void butItTakesThoseThatWereFirstSentBeforeIt() {
-        group.pressure = Reason.DISK_FULL;
-        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE), massCancel(4, BTC_USD)))
-                .containsOnly("disk_full");
-        group.pressure = null;
-        assertThat(answers(
-                        buy(1, BTC_USD, 1, 1).with(ONCE), order(2, UNDATED), resent(massCancel(4, BTC_USD), UNDATED)))
-                .containsExactly("locked 1", "locked 1", "locked 2");
+    void aMassCancelThatWasLostTakesNoLaterOrder() {
+        answers(buy(2, BTC_USD, 1, 1).with(ONCE));
+
+        assertThat(answers(resent(massCancel(1, BTC_USD), group.micros - 1), massCancel(1, BTC_USD)))
+                .containsExactly(NOT_RECEIVED, "repeated");
+        assertThat(openIds()).containsExactly(2L);
+    }
+
+    @Test
+    void aSingleCancelAlwaysActs() {
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE), resent(cancel(2, BTC_USD, 1), UNDATED));
+
         assertThat(openIds()).isEmpty();
     }
 
     @Test
-    void replacesThatWereAllRefusedAreTakenInTheirOrder() {
-        answers(buy(1, BTC_USD, 1, 1));
+    void aRetryOfWhatWasRefusedIsNotReceived() {
         group.pressure = Reason.DISK_FULL;
-        answers(
-                replace(2, BTC_USD, 1, 2, 1).with(ONCE),
-                replace(3, BTC_USD, 1, 3, 1).with(ONCE));
+        assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE))).containsExactly("disk_full");
         group.pressure = null;
-        assertThat(answers(
-                        resent(replace(2, BTC_USD, 1, 2, 1), UNDATED), resent(replace(3, BTC_USD, 1, 3, 1), UNDATED)))
-                .containsOnly("locked 1");
+
+        assertThat(answers(order(1, UNDATED))).containsExactly(NOT_RECEIVED);
     }
 
     @Test
-    void anOrderThatWasRefusedAfterAMassCancelIsTakenUntilAnotherComes() {
-        long onTheWay = group.micros - 1;
-        answers(massCancel(1, Request.ALL_PAIRS));
-        group.pressure = Reason.DISK_FULL;
-        answers(buy(2, BTC_USD, 1, 1).with(ONCE), buy(3, BTC_USD, 1, 1).with(ONCE));
-        group.pressure = null;
-        assertThat(answers(order(2, onTheWay))).containsExactly("locked 1");
-
-        answers(massCancel(4, BTC_USD));
-        assertThat(answers(order(3, onTheWay))).containsExactly(HELD);
-    }
-
-    @Test
-    void aReplaceFromBeforeTheOrdersLatestIsRefused() {
-        long before = group.micros - 1;
-        answers(
-                buy(1, BTC_USD, 1, 1),
-                buy(2, BTC_USD, 1, 1),
-                replace(4, BTC_USD, 1, 9, 1).with(ONCE));
+    void aFixSessionsResendsActOnlyInTheOrderOfTheirNumbers() {
+        long early = group.micros - 10_000_000;
+        answers(numbered(massCancel(HASH, BTC_USD), 900));
         failOver();
+        assertThat(answers(resentAs(899, buy(2, BTC_USD, 1, 1), early), resentAs(901, buy(1, BTC_USD, 1, 1), early)))
+                .containsExactly(NOT_RECEIVED, "locked 1");
+
+        answers(numbered(replace(10, BTC_USD, 1, 2, 1).with(ONCE), 903));
         assertThat(answers(
-                        resent(replace(3, BTC_USD, 1, 5, 50), UNDATED),
-                        resent(replace(HASH, BTC_USD, 1, 5, 50), before),
-                        resent(replace(HASH + 1, BTC_USD, 2, 2, 1), before),
-                        resent(replace(5, BTC_USD, 1, 10, 1), group.micros)))
-                .containsExactly(HELD, HELD, "locked 1", "locked 1");
+                        resentAs(902, replace(11, BTC_USD, 1, 9, 1), early),
+                        resentAs(904, replace(9, BTC_USD, 1, 3, 1), early)))
+                .containsExactly(NOT_RECEIVED, "locked 1");
     }
 
     @Test
-    void anOrderStaysTooOldOnceTheCancelThatMissedItIsForgotten() {
-        long firstSent = group.micros;
-        answers(cancel(2, BTC_USD, 1).with(ONCE));
-        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
-        assertThat(answers(order(1, UNDATED), order(1, firstSent), order(3, UNDATED)))
-                .containsExactly("too_old", "too_old", "locked 1");
+    void numbersFromBeforeAResetCountForNothing() {
+        long first = 7L << Integer.SIZE;
+        long second = 3L << Integer.SIZE;
+        answers(numbered(massCancel(10, BTC_USD), first + 900));
+        assertThat(answers(resentAs(second + 2, buy(1, BTC_USD, 1, 1), 1))).containsExactly("locked 1");
+
+        answers(numbered(massCancel(11, BTC_USD), second + 4));
+        assertThat(answers(resentAs(second + 3, buy(2, BTC_USD, 1, 1), 1))).containsExactly(NOT_RECEIVED);
+    }
+
+    @Test
+    void aFixOrderThatWasAwayDuringAnotherSessionsMassCancelIsNotReceived() {
+        long before = group.micros - 1;
+        FakeClient.attached(venue, 0, new Key("risk", "", Key.Access.TRADE, ANN, ANN), 5)
+                .send(massCancel(10, BTC_USD));
+        venue.run();
+        skipSeconds(1);
+        long after = group.micros;
+        skipSeconds(1);
+        answers(numbered(massCancel(11, BTC_USD), 1));
+        failOver();
+
+        assertThat(answers(
+                        resentAs(2, buy(1, BTC_USD, 1, 1), before),
+                        resentAs(3, buy(2, ETH_USD, 1, 1), before),
+                        resentAs(4, buy(3, BTC_USD, 1, 1), after)))
+                .containsExactly(NOT_RECEIVED, "locked 1", "locked 1");
+
+        skipSeconds(3 * Fate.MIN_WINDOW_SECONDS);
+        answers(order(20, UNDATED));
+        skipSeconds(1);
+        assertThat(group.machine().state().receipts.cutoffs.bytes()).isZero();
     }
 
     @Test
@@ -269,16 +138,6 @@ class ResentTest extends Story {
     }
 
     @Test
-    void norDoesOneWhoseCopyHadBeenHeldBack() {
-        answers(massCancel(10, BTC_USD));
-        assertThat(answers(order(1, UNDATED), order(2, UNDATED))).containsOnly(HELD);
-        answers(cancel(11, BTC_USD, 1).with(ONCE));
-        assertThat(answers(
-                        buy(1, BTC_USD, 1, 1).with(ONCE), buy(2, BTC_USD, 1, 1).with(ONCE)))
-                .containsExactly("overtaken", "locked 1");
-    }
-
-    @Test
     void aCancelOvertakesOnlyAnOrderOfItsOwnPair() {
         answers(
                 cancel(3, ETH_USD, 1).with(ONCE),
@@ -289,7 +148,7 @@ class ResentTest extends Story {
                         buy(1, BTC_USD, 1, 1).with(ONCE), buy(2, BTC_USD, 1, 1).with(ONCE)))
                 .containsExactly("locked 1", "overtaken");
         skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
-        assertThat(answers(order(6, UNDATED))).containsExactly("locked 1");
+        assertThat(answers(order(6, UNDATED))).containsExactly(NOT_RECEIVED);
     }
 
     @Test
@@ -304,7 +163,7 @@ class ResentTest extends Story {
         answers(cancel(2, BTC_USD, 999_999).with(ONCE));
         skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
         failOver();
-        assertThat(answers(order(999_999, UNDATED), order(3, UNDATED))).containsExactly("too_old", "locked 1");
+        assertThat(answers(order(999_999, UNDATED), order(3, UNDATED))).containsOnly(NOT_RECEIVED);
     }
 
     @Test
@@ -325,7 +184,7 @@ class ResentTest extends Story {
         answers(of(second, buy(HASH, BTC_USD, 1, 1).with(ONCE)));
         skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
         transfer("first", new Row(first, USD, 10));
-        assertThat(answers(order(1, UNDATED), of(first, order(1, UNDATED)))).containsOnly("locked 1");
+        assertThat(answers(order(1, UNDATED), of(first, order(1, UNDATED)))).containsOnly(NOT_RECEIVED);
 
         for (long account = 1_000_000; account < 1_100_000; account++) {
             client.send(of(account, buy(HASH, BTC_USD, 1, 1).with(ONCE)));
@@ -335,7 +194,7 @@ class ResentTest extends Story {
         failOver();
         transfer("second", new Row(second, USD, 10), new Row(1_099_999, USD, 10));
         assertThat(answers(order(2, UNDATED), of(second, order(1, UNDATED)), of(1_099_999, order(1, UNDATED))))
-                .containsExactly("locked 1", "too_old", "too_old");
+                .containsExactly(NOT_RECEIVED, "too_old", "too_old");
     }
 
     @Test
@@ -349,7 +208,7 @@ class ResentTest extends Story {
         venue.advanceMillis(20_000);
         long meanwhile = group.micros - 10_000_000;
         failOver();
-        assertThat(answers(order(1, beforeTheStop), order(2, meanwhile))).containsExactly(HELD, "locked 1");
+        assertThat(answers(order(1, beforeTheStop), order(2, meanwhile))).containsOnly(NOT_RECEIVED);
     }
 
     @Test
@@ -363,34 +222,23 @@ class ResentTest extends Story {
         failOver();
         skipSeconds(6);
         failOver();
-        assertThat(answers(order(1, toTheOldCluster), order(2, group.micros))).containsExactly("too_old", "locked 1");
+        assertThat(answers(order(1, toTheOldCluster), order(2, group.micros))).containsExactly("too_old", NOT_RECEIVED);
     }
 
     @Test
-    void aCopyFromBeforeAnUpgradeIsRefusedAsTheEarlierReleaseMayHaveOvertakenIt() {
-        long before = group.micros - 1;
-        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
-        group.goBackTo(Rulebook.V0_4);
-        failOver();
-        skipSeconds(6);
-        failOver();
-        assertThat(answers(
-                        order(2, before),
-                        order(3, UNDATED),
-                        resent(replace(4, BTC_USD, 1, 2, 1), before),
-                        order(5, group.micros)))
-                .containsExactly(HELD, HELD, HELD, "locked 1");
-        skipSeconds(Fate.MIN_WINDOW_SECONDS);
-        assertThat(answers(order(6, UNDATED))).containsExactly("locked 1");
-    }
-
-    @Test
-    void anUpgradeFromAReleaseThatKeptTheOrderOfCopiesHoldsNoneBack() {
+    void aFixMessageFromBeforeAnUpgradeIsNotReceivedAsTheEarlierReleaseMayHavePassedIt() {
         long before = group.micros - 1;
         answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         group.goBackTo(Rulebook.V0_5);
         failOver();
-        assertThat(answers(order(2, before), order(3, UNDATED))).containsExactly("locked 1", "locked 1");
+        skipSeconds(1);
+        failOver();
+
+        assertThat(answers(
+                        resentAs(2, buy(2, BTC_USD, 1, 1), before),
+                        resentAs(3, replace(4, BTC_USD, 1, 2, 1), before),
+                        resentAs(4, buy(5, BTC_USD, 1, 1), group.micros)))
+                .containsExactly(NOT_RECEIVED, NOT_RECEIVED, "locked 1");
     }
 
     @Test
@@ -400,7 +248,7 @@ class ResentTest extends Story {
         group.machine().state().receipts.date(170);
         group.follower().state().receipts.date(170);
         assertThat(answers(order(1, firstSent), order(1, UNDATED), order(2, group.micros)))
-                .containsExactly("too_old", "too_old", "locked 1");
+                .containsExactly("too_old", "too_old", NOT_RECEIVED);
     }
 
     /** A leader counts at most 100 ms for a turn. */
@@ -424,8 +272,8 @@ class ResentTest extends Story {
         return new Request().massCancel(ANN, id, pair).with(ONCE);
     }
 
-    private static Request streamed(Request request) {
-        request.isStreamed = true;
+    private static Request resentAs(long sequence, Request request, long firstSentMicros) {
+        numbered(request.with(ONCE), sequence).firstSentMicros = firstSentMicros;
         return request;
     }
 

@@ -56,7 +56,10 @@ class WebFuzzTest {
                 Operation operation = Operation.named(fields.text(Field.OP));
                 fields.check(operation.required, operation.optional | Field.mask(Field.OP, Field.ID));
                 if (operation.isRequest()) {
-                    Request request = Requests.read(operation, fields, MARKETS, new Request());
+                    Request request = new Request();
+                    if (Requests.read(operation, fields, MARKETS, request) != null) {
+                        assertThat(request.quantity).as("funds must reject it").isZero();
+                    }
                     request.number = 1;
                     Encoder message = new Encoder();
                     RequestRun run = new RequestRun();

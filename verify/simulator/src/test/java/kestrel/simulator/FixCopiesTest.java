@@ -48,7 +48,7 @@ class FixCopiesTest extends FixScene {
         run(1000);
         fromDesk(new Request().massCancel(1, 77, Request.ALL_PAIRS).with(RequestOptions.NONE.withOnce()));
 
-        ann.logOn(1, "").expectOnly("150=8|11=99|58=overloaded retry=Y");
+        ann.logOn(1, "").expectOnly("150=8|11=99|58=not_received");
     }
 
     @Test
@@ -65,7 +65,7 @@ class FixCopiesTest extends FixScene {
         risk.expect("35=A");
         risk.expectOnly("35=r|531=7");
 
-        ann.logOn(1, "").expectOnly("150=8|11=quote|58=overloaded retry=Y");
+        ann.logOn(1, "").expectOnly("150=8|11=quote|58=not_received");
     }
 
     @Test
@@ -76,7 +76,7 @@ class FixCopiesTest extends FixScene {
         run(1000);
         fromDesk(new Request().cancel(1, 77, 0, 55).with(RequestOptions.NONE.withOnce()));
 
-        ann.logOn(1, "").expectOnly("35=r|531=7", "150=8|11=55|58=overloaded retry=Y");
+        ann.logOn(1, "").expectOnly("35=r|531=7", "150=8|11=55|58=overtaken");
     }
 
     @Test

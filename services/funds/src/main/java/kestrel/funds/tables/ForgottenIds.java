@@ -79,15 +79,14 @@ public final class ForgottenIds implements Consumer<Receipt> {
         raise(balances.findAccount(account), account, id);
     }
 
-    /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm, but the target that one missed is. */
+    /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm. Release 0.5.0 judged the target that one missed. */
     @Override
     public void accept(Receipt dropped) {
         if (dropped.isOfStray() && strays.size() < MAX_STRAYS) {
             if (!mayHold(-dropped.account, dropped.clientOrderId)) {
                 strays.insert(-dropped.account, dropped.clientOrderId);
             }
-        } else if (!dropped.isOfCancel()
-                || (dropped.account < 0 && !dropped.isOfFurtherPair() && rules.traceEveryReceipt())) {
+        } else if (!dropped.isOfCancel() || (dropped.account < 0 && !dropped.isOfMiss() && rules.traceEveryReceipt())) {
             accounts[count] = Math.abs(dropped.account);
             lookahead.addKey(accounts[count], 0);
             ids[count++] = Math.abs(dropped.clientOrderId);

@@ -90,13 +90,8 @@ public final class Receipt {
         return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal() && byteOf(kind, 0) == reason.ordinal();
     }
 
-    /** The kind of a mark. A stray one is for an id above that of the request which named it. */
-    public static long kindOfMark(Request miss, boolean isStray) {
-        return kind(miss, isStray ? Fate.State.UNKNOWN : Fate.State.DONE, Outcome.TOO_LATE.ordinal());
-    }
-
-    /** A mark whose id is a hash, and says nothing of the account's ids. */
-    boolean isOfFurtherPair() {
+    /** The mark of a missed order. Its id is a hash, and says nothing of the account's ids. */
+    boolean isOfMiss() {
         return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal();
     }
 
@@ -104,13 +99,9 @@ public final class Receipt {
         return (int) (kind >> Integer.SIZE);
     }
 
+    /** Release 0.5.0's mark for a missed id above that of the request which named it. */
     boolean isOfStray() {
         return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.UNKNOWN.ordinal();
-    }
-
-    /** Of the mark that holds back an id's copies: when it was made, or zero if release 0.4.0 or earlier made it. */
-    public long markedMicros() {
-        return total;
     }
 
     boolean isOfCancel() {

@@ -55,7 +55,8 @@ public final class Receipts {
 
     public final ReceiptFile file;
     public final ForgottenIds forgotten;
-    public final Successors successors;
+    public final ResendCutoffs cutoffs;
+    public final EarlierResendNotes earlierNotes;
     public final ReceiptShares shares;
     /** The number of the latest history that a leader has served, and the time from which it has. */
     private final LongArray served;
@@ -66,7 +67,8 @@ public final class Receipts {
         oldest = lookahead();
         file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
         forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances, rules);
-        successors = new Successors(memory, forgotten);
+        earlierNotes = new EarlierResendNotes(memory, forgotten);
+        cutoffs = new ResendCutoffs(memory);
         shares = new ReceiptShares(memory);
         served = memory.addedIn(Rulebook.V0_5).newArray();
     }
@@ -76,7 +78,7 @@ public final class Receipts {
     }
 
     public long bytes() {
-        return (long) receipts.size() * BYTES + file.bytes() + successors.bytes();
+        return (long) receipts.size() * BYTES + file.bytes() + cutoffs.bytes();
     }
 
     /** Pending or finished. The result is valid until the next call. */
@@ -178,6 +180,8 @@ public final class Receipts {
             dropOldest(group);
         }
         file.finishAdding();
+        // Each of its rows came with a receipt, so this keeps up.
+        cutoffs.forgetOld(2 * count, date);
         // Nothing is dated in the table any more.
         ends.set(FIRST_UNDATED, NONE);
     }

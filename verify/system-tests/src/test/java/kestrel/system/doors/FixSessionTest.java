@@ -105,9 +105,9 @@ class FixSessionTest extends FixStory {
     void aResentOrderDoesNotComeAfterItsCancel() throws IOException {
         ann.send(cancel("c", "a")).expect("35=9|11=c");
         ann.resend(3, MOMENT, buy("a", "1", "10")).nextOut = 4;
-        assertThat(ann.expect("150=8|11=a").get(58)).contains("retry=Y");
+        assertThat(ann.expect("150=8|11=a").get(58)).startsWith("overtaken");
 
-        assertThat(ann.send(buy("a", "1", "10")).expect("150=8|11=a").get(58)).startsWith("overtaken");
+        assertThat(ann.send(buy("a", "1", "10")).expect("150=8|11=a").get(58)).startsWith("duplicate_id");
         ann.send(buy("b", "1", "10")).expect("150=0|11=b");
     }
 

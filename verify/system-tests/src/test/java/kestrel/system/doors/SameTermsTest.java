@@ -28,6 +28,7 @@ class SameTermsTest extends FixStory {
     @Test
     void anUnknownPairStaysRejectedByEveryDoorOnceItIsListed() throws Exception {
         String order = "'account':" + annAccount + ",'pair':'LATE','side':'buy','price':'10','quantity':'1'";
+        String offTick = order.replace("'10'", "'10.0000001'");
         String rejected = "{'event':'rejected','reason':'unknown_pair','pair':'LATE'}";
         try (WebClient web = venue.web(0, annKey)) {
             WebClient.Socket stream = web.stream("");
@@ -35,6 +36,9 @@ class SameTermsTest extends FixStory {
             stream.send("{'op':'new','client_order_id':2," + order + "}");
             stream.awaitReport(rejected);
             ann.send(buy("3", "1", "10").replace(pair.name(), "LATE")).expect("150=8|55=LATE|58=unknown_pair");
+
+            web.post("/v1/orders", "{'client_order_id':5," + offTick + "}").is(422, rejected);
+            ann.send(buy("6", "1", "10.0000001").replace(pair.name(), "LATE")).expect("150=8|58=unknown_pair");
 
             venue.operator().operate(new ListPair(new Pair(0, "LATE", 0, 1, 100_000, 1000, 0, 0, 1000, 0)));
             ann.expect("35=f|55=LATE|58=listed*");
@@ -47,6 +51,12 @@ class SameTermsTest extends FixStory {
             }
             ann.send(buy("3", "1", "10").replace(pair.name(), "LATE").replace("35=D", "35=D|97=Y"))
                     .expect("150=8|58=unknown_pair");
+            web.post("/v1/orders", "{'client_order_id':5," + offTick + "}").is(422, rejected);
+            stream.send("{'op':'new','client_order_id':5," + offTick + "}");
+            Jsons.assertHas(stream.awaitReport("{'client_order_id':5}"), rejected);
+            ann.send(buy("6", "1", "10.0000001").replace(pair.name(), "LATE").replace("35=D", "35=D|97=Y"))
+                    .expect("150=8|58=unknown_pair");
+            web.post("/v1/orders", "{'client_order_id':7," + offTick + "}").is(422, "{'error':'off_tick'}");
             web.post("/v1/orders", "{'client_order_id':4," + order + "}").is(200, "{'event':'accepted'}");
         }
     }

@@ -107,8 +107,8 @@ class WebTradingTest {
     void aResentOrderNeverComesAfterItsCancel() {
         web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
 
-        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(503, "{'error':'overloaded'}");
-        post(maker, 3, "sell", "10", "5", pair, ",'resent':true").is(200, "{'event':'accepted'}");
+        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
+        post(maker, 1, "sell", "10", "5", pair, "").is(422, "{'error':'not_received','repeated':true}");
         post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");
     }
 
@@ -241,12 +241,12 @@ class WebTradingTest {
 
         Socket back = other.stream("session=deaf&accounts=none");
         back.send(op("new", order(maker, 2, "sell", "10", "1", pair, ",'resent':true")));
-        assertHas(back.awaitReport("{'client_order_id':2}"), "{'event':'refused','reason':'timer_fired'}");
+        assertHas(back.awaitReport("{'client_order_id':2}"), "{'event':'rejected','reason':'not_received'}");
         long id = 2;
         do {
             back.send(op("new", order(maker, ++id, "sell", "10", "1", pair, "")));
         } while (back.awaitReport("{'client_order_id':" + id + "}").has("reason"));
-        status(maker, 2).is(200, "{'state':'unknown'}");
+        status(maker, 2).is(200, "{'state':'rejected'}");
     }
 
     @Test

@@ -1,0 +1,36 @@
+package kestrel.web;
+
+import kestrel.client.Event;
+import kestrel.client.Markets;
+import kestrel.client.Report;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.UnlistedPair;
+import org.jspecify.annotations.Nullable;
+
+/** What the gateway knows of a request, and funds' answer lacks: the name of a pair that is not listed, and why its terms are bad. */
+record RequestNote(String pairName, @Nullable HttpError badTerms) {
+    void write(Report answer, Markets markets, Json out) {
+        if (badTerms != null && isFirstRejection(answer)) {
+            out.word("event", Event.REJECTED).number("account", answer.account);
+            out.number("client_order_id", answer.clientOrderId).text("reason", badTerms.code());
+            out.text("pair", pairName);
+        } else if (UnlistedPair.isCode(answer.pair)) {
+            Report nameless = answer.copy();
+            nameless.pair = Request.ALL_PAIRS;
+            Reports.write(nameless, markets, out);
+            out.text("pair", pairName);
+        } else {
+            Reports.write(answer, markets, out);
+        }
+    }
+
+    @Nullable
+    HttpError errorOf(Report answer) {
+        return badTerms != null && isFirstRejection(answer) ? badTerms : Reports.errorOf(answer);
+    }
+
+    private static boolean isFirstRejection(Report answer) {
+        return answer.event == Event.REJECTED && answer.reason != Reason.REPEATED;
+    }
+}

@@ -4,23 +4,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import kestrel.log.Archive;
-import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
-import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Leaders;
-import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
-import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
@@ -29,9 +25,6 @@ import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
-import kestrel.protocol.Origin;
-import kestrel.protocol.Split;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
@@ -41,55 +34,46 @@ import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.StopLeases;
 import kestrel.replication.watch.Triage;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** One member of a funds partition: the frame's {@link Store} under a replicated log, around the funds machine. */
-public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
+/**
+ * One of the three members of a replicated log: the frame's {@link Store} under consensus, with the hand-over, the fence and the
+ * watch for sick machines. A subclass says what the leader appends.
+ */
+public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private static final int SPARE_SEGMENTS = 4;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
 
-    private final Group group;
-    private final Leaders leaders;
-    private final Function<Memory, ReplicatedMachine> machines;
-    private final Store<ReplicatedMachine> store;
-    private final Consensus consensus;
+    final Group group;
+    final Leaders leaders;
+    final Store<ReplicatedMachine> store;
+    final Consensus consensus;
     private final Condition condition;
     private final Fence fence;
-    private final Census census;
-    private final VenueClock clock;
-    private final Announcer announcer;
-    private final LaneReaders laneReaders;
+    private final Function<Memory, ReplicatedMachine> machines;
+    final Census census;
+    final Announcer announcer;
     private final Triage triage;
     private final DeathWatch deathWatch;
-    private final SplitSteps splitSteps;
-    private final Relocations relocations;
-    private final VenuePlanner planner;
-    private final VenuePublisher publisher;
+    final Relocations relocations;
     private final LogPlayer player;
     private final RecentDirectories directories = new RecentDirectories();
 
-    /** Null once the member takes part in its group. */
-    private @Nullable Newcomer newcomer;
-
-    private @Nullable ArchiveScope archiveScope;
-
-    private @Nullable ReplicatedLog log;
+    @Nullable
+    ReplicatedLog log;
     /** Null while it is being loaded. */
-    private @Nullable AppliedState state;
+    @Nullable
+    AppliedState state;
 
-    private @Nullable Sequencer sequencer;
-    private @Nullable Venue consumersOf;
-    private @Nullable List<String> consumers;
     private boolean leaving;
     /** Whether the fence let the member take part in this turn. */
     private boolean admitted;
 
-    public Replica(
+    Replica(
             Host host,
             Leaders leaders,
             Condition condition,
@@ -104,40 +88,22 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
         census = new Census(host, leaders);
-        clock = new VenueClock(
-                host.mesh(),
-                group.peers.stream().map(Group.Peer::link).toList(),
-                () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         announcer = new Announcer(host.mesh(), leaders);
-        laneReaders = new LaneReaders(host.mesh());
+
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
         // Spares count against the budget, and trimming does not free them.
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 16 / segmentBytes);
         LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
-        consensus = new Consensus(group, store, this::stopSequencing, this::couldServe);
+        consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
         triage = new Triage(group, leaders, consensus, condition);
-        splitSteps = new SplitSteps(group, leaders);
-        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
-        publisher = new VenuePublisher(leaders);
         player = new LogPlayer(store, group.partner, () -> state);
-        newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         deathWatch = new DeathWatch(group, member -> {
             announcer.tellOfEnding(member);
             host.mesh().hangUpOn(member);
         });
         host.add(store.service(), this);
-        host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
-            if (sequencer != null) {
-                sequencer.onMessage(from, message);
-            }
-        });
-        host.mesh().on(MessageType.DEMAND, (_, message) -> {
-            if (sequencer != null) {
-                sequencer.passStamp(message.i64());
-            }
-        });
         host.mesh()
                 .onCall(
                         MessageType.HAND_OVER,
@@ -154,24 +120,36 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
             // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(new Encoder()
-                    .i64(log != null && newcomer == null && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
-        });
-        host.mesh().onLinkChange(link -> {
-            if (sequencer != null) {
-                sequencer.onLinkClosed(link);
-            }
+            answer.accept(
+                    new Encoder().i64(log != null && hasJoined() && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
         });
     }
 
-    /** Runs the funds machine. */
+    /** Runs the machine. */
     public Partner partner() {
         return group.partner;
     }
 
-    public boolean leads() {
-        return sequencer != null;
-    }
+    /** Whether it has been elected, and decides what the log holds. */
+    public abstract boolean leads();
+
+    /** For a member that has been elected, in each turn before the log is sent to the followers. */
+    abstract void lead(Leader leader, ReplicatedLog led, long nowNanos);
+
+    /** The part of a leader's turn that no request waits for. Returns when the next is due. */
+    abstract long workAsLeader(long nowNanos);
+
+    /** Runs while the member still leads, and may append its last entry. */
+    abstract void stopLeading();
+
+    /** Upkeep, some twenty times a second. */
+    abstract void tick(long nowNanos);
+
+    /** Whether it takes part in consensus. A member of a group that is being formed does not yet. */
+    abstract boolean hasJoined();
+
+    /** A turn of a member that has not joined. Returns whether it now has. */
+    abstract boolean tryToJoin();
 
     /** Passes the lead to the named member, or with no name to either. Returns why it cannot, or an empty text. */
     public String handOver(String successor) {
@@ -202,9 +180,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     /** Whether it has caught up with the log and its machine has too, so that it could take over at once. */
     @Override
     public boolean isReady() {
-        if (newcomer != null) {
-            return newcomer.isLive();
-        }
         return isLive() && state != null && visible() - state.position() < LIVE_WITHIN_BYTES;
     }
 
@@ -214,15 +189,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
-    public long history() {
-        Venue venue = state == null || state.position() < visible() || isRefilling() ? null : state.venue();
-        return venue == null ? History.UNKNOWN : venue.listing().history();
-    }
+    public abstract long history();
 
     /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. One
      * that is only waiting to be stopped has its lease to say so. */
     public boolean counts() {
-        return newcomer != null || group.mayStop || (log != null && membership().counts(group.self));
+        return !hasJoined() || group.mayStop || (log != null && membership().counts(group.self));
     }
 
     private Membership membership() {
@@ -246,22 +218,10 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (!admitted) {
             return Agent.IDLE;
         }
-        long deadline = newcomer != null && !join(newcomer) ? Agent.IDLE : consensus.step(nowNanos);
+        long deadline = hasJoined() || tryToJoin() ? consensus.step(nowNanos) : Agent.IDLE;
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
-            if (sequencer == null
-                    && state != null
-                    && state.position() == log.log.end()
-                    && !consensus.isHandingOver()
-                    && clock.isSet()) {
-                sequencer = newSequencer();
-            }
-            if (sequencer != null && clock.isSet()) {
-                // Gateways must have a venue before any reply that was decided under it.
-                publisher.publish(state, visible());
-                announcer.announceVenue();
-                sequencer.step(nowNanos);
-            }
+            lead(leader, log, nowNanos);
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log.log.flush();
         }
@@ -272,15 +232,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     /** The rest of a turn: applying entries or feedback, and upkeep. */
     public long work(long nowNanos) {
-        laneReaders.onShown(watermark());
-        long deadline = sequencer == null
+        long deadline = !leads()
                 ? player.step(log, consensus.leader() != null, nowNanos)
-                : admitted && clock.isSet() ? sequencer.work(nowNanos) : Agent.IDLE;
-        publisher.publish(state, visible());
-        clock.step(nowNanos);
-        boolean flooded = sequencer != null && sequencer.isFlooded();
-        if (newcomer == null) {
-            deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), flooded));
+                : admitted ? workAsLeader(nowNanos) : Agent.IDLE;
+        afterApplying(nowNanos);
+        if (hasJoined()) {
+            deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), isFlooded()));
         }
         census.setMatchingStalled(triage.isMatchingStalled());
         announcer.setStalled(triage.isMatchingStalled());
@@ -288,16 +245,24 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         if (census.step(nowNanos)) {
             relocations.save();
             followStopLease();
-            tendSplit(nowNanos);
-            if (sequencer != null) {
-                reconfigure(sequencer, nowNanos);
-            }
+            tick(nowNanos);
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
-        return (log != null && log.log.end() != end) || (newcomer != null && newcomer.isAtFork(log, state))
-                ? nowNanos
-                : deadline;
+        return log != null && log.log.end() != end ? nowNanos : deadline;
+    }
+
+    /** In each turn, once the machine has been given its work. */
+    void afterApplying(long nowNanos) {}
+
+    /** Whether it leads, and has more requests than it can decide. */
+    boolean isFlooded() {
+        return false;
+    }
+
+    /** The state of a leader that may begin to decide, since it has applied its whole log. Otherwise null. */
+    final @Nullable AppliedState stateToLeadFrom(ReplicatedLog led) {
+        return state != null && state.position() == led.log.end() && !consensus.isHandingOver() ? state : null;
     }
 
     @Override
@@ -311,18 +276,13 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
-    public void onLaneReader(Link link) {
-        laneReaders.add(link);
-    }
-
-    @Override
     public long watermark() {
         return log == null ? 0 : log.commitStamp();
     }
 
     @Override
     public boolean isLive() {
-        return newcomer != null ? newcomer.isReady() : consensus.isCurrent();
+        return consensus.isCurrent();
     }
 
     @Override
@@ -333,7 +293,7 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public String waitsFor() {
-        return newcomer != null ? "" : Objects.requireNonNullElse(consensus.waitsFor(), "");
+        return !hasJoined() ? "" : Objects.requireNonNullElse(consensus.waitsFor(), "");
     }
 
     @Override
@@ -345,13 +305,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public boolean narrow(long stamp, Decoder payload, int lane) {
         return directories.narrow(stamp, payload, lane);
-    }
-
-    @Override
-    public void onConsumerAt(long position) {
-        if (sequencer != null) {
-            sequencer.onConsumerAt(position);
-        }
     }
 
     @Override
@@ -388,23 +341,18 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     @Override
     public void onLoaded(Restored<ReplicatedMachine> restored) {
         state = new AppliedState(restored, group.partner);
-        publisher.onStateLoaded();
     }
 
     @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
         log = new ReplicatedLog(opened, from, this::onTruncated);
-        publisher.onLogOpened(log.commit());
-        if (newcomer == null) {
+        if (hasJoined()) {
             consensus.open(log);
         }
     }
 
     @Override
     public void onClosing() {
-        if (newcomer != null) {
-            newcomer.close();
-        }
         consensus.close("its log is being replaced");
         log = null;
         dropState();
@@ -417,9 +365,6 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
 
     @Override
     public @Nullable Restored<ReplicatedMachine> state() {
-        if (sequencer != null) {
-            sequencer.sealNow();
-        }
         return state == null ? null : state.capture();
     }
 
@@ -436,60 +381,8 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     }
 
     @Override
-    public @Nullable Cursor origin() {
-        Venue venue = leaders.venue();
-        if (venue == null || !isReady() || group.partition >= venue.listing().partitions()) {
-            return null;
-        }
-        for (Origin origin : venue.placement().origins()) {
-            if (origin.partition() == group.partition) {
-                return new Cursor(origin.position(), origin.chain());
-            }
-        }
-        return Cursor.START;
-    }
-
-    @Override
-    public @Nullable ArchiveScope archiveScope() {
-        if (newcomer != null) {
-            return ArchiveScope.NOTHING;
-        }
-        return consumers() == null ? null : archiveScope;
-    }
-
-    @Override
     public List<String> peers() {
         return group.peers.stream().map(peer -> peer.link().peer()).toList();
-    }
-
-    @Override
-    public @Nullable List<String> consumers() {
-        if (newcomer != null) {
-            return List.of();
-        }
-        Venue venue = leaders.venue();
-        if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
-            consumersOf = venue;
-            archiveScope = splitSteps.archiveScope(venue.placement());
-            consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
-        }
-        return consumers;
-    }
-
-    /** Returns whether the member now takes part in its group. */
-    private boolean join(Newcomer joining) {
-        Newcomer.Outcome outcome = joining.step(log, state);
-        if (outcome == Newcomer.Outcome.WAITS) {
-            return false;
-        }
-        newcomer = null;
-        if (log != null) {
-            consensus.open(log);
-        }
-        if (outcome == Newcomer.Outcome.FOUNDS) {
-            consensus.found();
-        }
-        return true;
     }
 
     private void followStopLease() {
@@ -503,78 +396,12 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
         }
     }
 
-    private void tendSplit(long nowNanos) {
-        Venue venue = leaders.venue();
-        Split split = venue == null ? null : venue.placement().pendingSplit();
-        if (split == null) {
-            return;
-        }
-        if (split.stage() == Split.Stage.COPYING) {
-            if (split.from() == group.partition && isReady() && !leads()) {
-                store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
-            }
-            // A partition that cannot divide yet would hold up every later venue.
-            boolean canDivide = leads() && sequencer != null && sequencer.isPastSplit();
-            splitSteps.report(split, isLive() && (newcomer != null || canDivide));
-        } else {
-            boolean divided = sequencer != null
-                    && isLive()
-                    && sequencer.venue().ownership().partitions() > split.partition()
-                    && publisher.hasCommitted(sequencer.venue(), visible());
-            splitSteps.report(
-                    split,
-                    divided && splitSteps.isPastHeadStart(split, Stamp.micros(watermark()) - clock.micros(), nowNanos));
-        }
-    }
-
-    private void reconfigure(Sequencer leading, long nowNanos) {
-        Venue current = leading.venue();
-        Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
-        if (next == null || next.version() <= current.version()) {
-            return;
-        }
-        if (next.ownership().partitions() == current.ownership().partitions()) {
-            leading.passStamp(leaders.venueStamp());
-            leading.configure(next);
-        } else if (leading.isPastSplit()) {
-            divide(next);
-        }
-    }
-
-    /**
-     * Logs a venue with one more partition, in a batch and a leadership of its own. As after an election, clients resend what was
-     * waiting, so nothing that was begun for an account is finished after it has moved.
-     */
-    private void divide(Venue next) {
-        stopSequencing();
-        Sequencer once = newSequencer();
-        once.passStamp(leaders.venueStamp());
-        once.configure(next);
-        once.close();
-        announcer.update(group.term(), false, census.isShortOfDisk());
-    }
-
-    private Sequencer newSequencer() {
-        return new Sequencer(
-                group,
-                Objects.requireNonNull(consensus.leader()),
-                Objects.requireNonNull(log),
-                Objects.requireNonNull(state),
-                census,
-                laneReaders,
-                leaders,
-                clock);
-    }
-
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */
-    private boolean couldServe() {
+    boolean couldServe() {
         // A machine that has been replaced would be a second candidate under one name.
         return !leaving
                 && !group.mayStop
                 && !group.host.mesh().isSuperseded()
-                // Without its own first entry, a new partition has only a part of the log that it was split from.
-                && log != null
-                && Stamp.partition(log.lastStamp()) == group.partition
                 && state != null
                 && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
@@ -593,12 +420,5 @@ public final class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private void dropState() {
         group.partner.drain();
         state = null;
-    }
-
-    private void stopSequencing() {
-        if (sequencer != null) {
-            sequencer.close();
-            sequencer = null;
-        }
     }
 }

@@ -109,8 +109,8 @@ class ReplicaTest {
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
             Fence fence = new Fence(host, disk, History.UNKNOWN);
-            Replica replica =
-                    new Replica(host, leaders, new Condition(mesh, leaders), fence, 0, _ -> new Counter(), archive);
+            Replica replica = new FundsReplica(
+                    host, leaders, new Condition(mesh, leaders), fence, 0, _ -> new Counter(), archive);
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

@@ -37,6 +37,7 @@ import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Venue;
+import kestrel.replication.FundsReplica;
 import kestrel.replication.Replica;
 import kestrel.replication.watch.Fence;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ final class Services implements Agent {
         if (funds) {
             Archive archive = Archive.ofTail(archived, mesh.self());
             historian = new Historian(host, archive, index);
-            replica = new Replica(
+            replica = new FundsReplica(
                     host,
                     leaders,
                     condition,

@@ -1,0 +1,322 @@
+package kestrel.replication;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import kestrel.log.Archive;
+import kestrel.log.Cursor;
+import kestrel.log.Log;
+import kestrel.log.Restored;
+import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.ArchiveScope;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.platform.Agent;
+import kestrel.protocol.History;
+import kestrel.protocol.Origin;
+import kestrel.protocol.Split;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.Leader;
+import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.StopLeases;
+import kestrel.state.Memory;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a funds partition. Its leader decides requests, and the first partition's also changes the venue. */
+public final class FundsReplica extends Replica {
+    private final VenueClock clock;
+    private final LaneReaders laneReaders;
+    private final SplitSteps splitSteps;
+    private final VenuePlanner planner;
+    private final VenuePublisher publisher;
+
+    /** Null once the member takes part in its group. */
+    private @Nullable Newcomer newcomer;
+
+    private @Nullable Sequencer sequencer;
+    private @Nullable Venue consumersOf;
+    private @Nullable List<String> consumers;
+    private @Nullable ArchiveScope archiveScope;
+
+    public FundsReplica(
+            Host host,
+            Leaders leaders,
+            Condition condition,
+            Fence fence,
+            int partition,
+            Function<Memory, ReplicatedMachine> machines,
+            Archive archive) {
+        super(host, leaders, condition, fence, partition, machines, archive);
+        publisher = new VenuePublisher(leaders);
+        clock = new VenueClock(
+                host.mesh(),
+                group.peers.stream().map(Group.Peer::link).toList(),
+                () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
+        laneReaders = new LaneReaders(host.mesh());
+        splitSteps = new SplitSteps(group, leaders);
+        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
+        newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
+        host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
+            if (sequencer != null) {
+                sequencer.onMessage(from, message);
+            }
+        });
+        host.mesh().on(MessageType.DEMAND, (_, message) -> {
+            if (sequencer != null) {
+                sequencer.passStamp(message.i64());
+            }
+        });
+        host.mesh().onLinkChange(link -> {
+            if (sequencer != null) {
+                sequencer.onLinkClosed(link);
+            }
+        });
+    }
+
+    @Override
+    public boolean leads() {
+        return sequencer != null;
+    }
+
+    @Override
+    public long history() {
+        Venue venue = state == null || state.position() < visible() || isRefilling() ? null : state.venue();
+        return venue == null ? History.UNKNOWN : venue.listing().history();
+    }
+
+    @Override
+    void lead(Leader leader, ReplicatedLog led, long nowNanos) {
+        if (sequencer == null && stateToLeadFrom(led) != null && clock.isSet()) {
+            sequencer = newSequencer();
+        }
+        if (sequencer != null && clock.isSet()) {
+            // Gateways must have a venue before any reply that was decided under it.
+            publisher.publish(state, visible());
+            announcer.announceVenue();
+            sequencer.step(nowNanos);
+        }
+    }
+
+    @Override
+    public long work(long nowNanos) {
+        laneReaders.onShown(watermark());
+        long deadline = super.work(nowNanos);
+        return newcomer != null && newcomer.isAtFork(log, state) ? nowNanos : deadline;
+    }
+
+    @Override
+    long workAsLeader(long nowNanos) {
+        return clock.isSet() ? Objects.requireNonNull(sequencer).work(nowNanos) : Agent.IDLE;
+    }
+
+    @Override
+    void afterApplying(long nowNanos) {
+        publisher.publish(state, visible());
+        clock.step(nowNanos);
+    }
+
+    @Override
+    void tick(long nowNanos) {
+        tendSplit(nowNanos);
+        if (sequencer != null) {
+            reconfigure(sequencer, nowNanos);
+        }
+    }
+
+    @Override
+    void stopLeading() {
+        if (sequencer != null) {
+            sequencer.close();
+            sequencer = null;
+        }
+    }
+
+    @Override
+    boolean isFlooded() {
+        return sequencer != null && sequencer.isFlooded();
+    }
+
+    /** Without its own first entry, a new partition has only a part of the log that it was split from. */
+    @Override
+    boolean couldServe() {
+        return super.couldServe() && log != null && Stamp.partition(log.lastStamp()) == group.partition;
+    }
+
+    @Override
+    boolean hasJoined() {
+        return newcomer == null;
+    }
+
+    @Override
+    public boolean isReady() {
+        return newcomer != null ? newcomer.isLive() : super.isReady();
+    }
+
+    @Override
+    public boolean isLive() {
+        return newcomer != null ? newcomer.isReady() : super.isLive();
+    }
+
+    @Override
+    public void onLoaded(Restored<ReplicatedMachine> restored) {
+        super.onLoaded(restored);
+        publisher.onStateLoaded();
+    }
+
+    @Override
+    public void onLogOpened(Log opened, SnapshotHeader from) {
+        super.onLogOpened(opened, from);
+        publisher.onLogOpened(visible());
+    }
+
+    @Override
+    public void onClosing() {
+        if (newcomer != null) {
+            newcomer.close();
+        }
+        super.onClosing();
+    }
+
+    @Override
+    public @Nullable Restored<ReplicatedMachine> state() {
+        if (sequencer != null) {
+            sequencer.sealNow();
+        }
+        return super.state();
+    }
+
+    @Override
+    public @Nullable ArchiveScope archiveScope() {
+        if (newcomer != null) {
+            return ArchiveScope.NOTHING;
+        }
+        return consumers() == null ? null : archiveScope;
+    }
+
+    @Override
+    public @Nullable List<String> consumers() {
+        if (newcomer != null) {
+            return List.of();
+        }
+        Venue venue = leaders.venue();
+        if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
+            consumersOf = venue;
+            archiveScope = splitSteps.archiveScope(venue.placement());
+            consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
+        }
+        return consumers;
+    }
+
+    @Override
+    public void onLaneReader(Link link) {
+        laneReaders.add(link);
+    }
+
+    @Override
+    public void onConsumerAt(long position) {
+        if (sequencer != null) {
+            sequencer.onConsumerAt(position);
+        }
+    }
+
+    @Override
+    public @Nullable Cursor origin() {
+        Venue venue = leaders.venue();
+        if (venue == null || !isReady() || group.partition >= venue.listing().partitions()) {
+            return null;
+        }
+        for (Origin origin : venue.placement().origins()) {
+            if (origin.partition() == group.partition) {
+                return new Cursor(origin.position(), origin.chain());
+            }
+        }
+        return Cursor.START;
+    }
+
+    @Override
+    boolean tryToJoin() {
+        Newcomer.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
+        if (outcome == Newcomer.Outcome.WAITS) {
+            return false;
+        }
+        newcomer = null;
+        if (log != null) {
+            consensus.open(log);
+        }
+        if (outcome == Newcomer.Outcome.FOUNDS) {
+            consensus.found();
+        }
+        return true;
+    }
+
+    private void tendSplit(long nowNanos) {
+        Venue venue = leaders.venue();
+        Split split = venue == null ? null : venue.placement().pendingSplit();
+        if (split == null) {
+            return;
+        }
+        if (split.stage() == Split.Stage.COPYING) {
+            if (split.from() == group.partition && isReady() && !leads()) {
+                store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
+            }
+            // A partition that cannot divide yet would hold up every later venue.
+            boolean canDivide = leads() && sequencer != null && sequencer.isPastSplit();
+            splitSteps.report(split, isLive() && (newcomer != null || canDivide));
+        } else {
+            boolean divided = sequencer != null
+                    && isLive()
+                    && sequencer.venue().ownership().partitions() > split.partition()
+                    && publisher.hasCommitted(sequencer.venue(), visible());
+            splitSteps.report(
+                    split,
+                    divided && splitSteps.isPastHeadStart(split, Stamp.micros(watermark()) - clock.micros(), nowNanos));
+        }
+    }
+
+    private void reconfigure(Sequencer leading, long nowNanos) {
+        Venue current = leading.venue();
+        Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
+        if (next == null || next.version() <= current.version()) {
+            return;
+        }
+        if (next.ownership().partitions() == current.ownership().partitions()) {
+            leading.passStamp(leaders.venueStamp());
+            leading.configure(next);
+        } else if (leading.isPastSplit()) {
+            divide(next);
+        }
+    }
+
+    /**
+     * Logs a venue with one more partition, in a batch and a leadership of its own. As after an election, clients resend what was
+     * waiting, so nothing that was begun for an account is finished after it has moved.
+     */
+    private void divide(Venue next) {
+        stopLeading();
+        Sequencer once = newSequencer();
+        once.passStamp(leaders.venueStamp());
+        once.configure(next);
+        once.close();
+        announcer.update(group.term(), false, census.isShortOfDisk());
+    }
+
+    private Sequencer newSequencer() {
+        return new Sequencer(
+                group,
+                Objects.requireNonNull(consensus.leader()),
+                Objects.requireNonNull(log),
+                Objects.requireNonNull(state),
+                census,
+                laneReaders,
+                leaders,
+                clock);
+    }
+}

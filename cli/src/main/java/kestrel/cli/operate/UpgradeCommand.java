@@ -37,6 +37,8 @@ public final class UpgradeCommand {
                 requireInstalled(Rulebook.LATEST.version(), cluster.status());
             }
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
+            // No process need run in the operator's folder, from which hosts' folders and backups are made.
+            dir.open().shutOutReleasesBefore(Rulebook.LATEST);
         }
     }
 

@@ -1,5 +1,6 @@
 package kestrel.cli.trial;
 
+import java.nio.file.Path;
 import kestrel.bench.Settings;
 import kestrel.bench.chaos.Chaos;
 import kestrel.bench.chaos.Scale;
@@ -57,6 +58,15 @@ public final class ChaosCommand implements Runnable {
             description = "Every process's link carries this many Mbit/s each way. Default: no limit.")
     long linkMbit;
 
+    @Option(
+            names = "--to",
+            paramLabel = "LAUNCHER",
+            defaultValue = "${env:KESTREL_NEXT_RELEASE}",
+            description =
+                    "The kestrel of the release that rolling-upgrade goes to. Default in a checkout: a made-up one.")
+    @Nullable
+    Path nextRelease;
+
     @Mixin
     RunOptions options = new RunOptions();
 
@@ -85,7 +95,8 @@ public final class ChaosCommand implements Runnable {
                 restingOrders,
                 lagRequests,
                 surge,
-                linkMbit);
+                linkMbit,
+                nextRelease);
         Settings settings = options.settings();
         if (options.shape.partitions == 1) {
             options.shape.partitions = chaos.partitions();

@@ -1,10 +1,13 @@
 package kestrel.cli.trial;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.simulator.Batch;
+import kestrel.simulator.PreviousRelease;
 import kestrel.simulator.Result;
 import kestrel.simulator.Run;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +45,17 @@ public final class SimCommand implements Runnable {
     @Option(names = "--auctions", description = "Give pairs breakers that the traffic trips, and hold auctions.")
     boolean withAuctions;
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "LIB",
+            description = "The folder with the previous release's jars. Machines change between the two in the storm.")
+    @Nullable
+    Path upgradeFrom;
+
     @Option(names = "--until-failure", description = "Start no more runs once one has failed.")
     boolean untilFailure;
+
+    private @Nullable PreviousRelease previous;
 
     @Override
     public void run() {
@@ -53,6 +65,7 @@ public final class SimCommand implements Runnable {
         if (machines != 0 && (machines < Batch.LEAST_MACHINES || machines > MOST_MACHINES)) {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
+        previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
         System.out.println(batch.summary());
@@ -60,13 +73,27 @@ public final class SimCommand implements Runnable {
             throw new CommandException(
                     batch.failures().size() + " of " + runs + " runs failed; for a trace, run: kestrel sim --seed "
                             + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
-                            + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : ""));
+                            + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "")
+                            + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
         if (machines == 0
                 && runs >= Batch.RUNS_THAT_REACH_EVERY_PATH
                 && !batch.missedPaths().isEmpty()) {
             throw new CommandException("no run reached " + batch.missedPaths());
+        }
+    }
+
+    private PreviousRelease loadPrevious(Path lib) {
+        if (withFix) {
+            throw new CommandException("--upgrade-from cannot go with --fix");
+        }
+        try {
+            return PreviousRelease.load(lib);
+        } catch (IOException e) {
+            throw CommandException.cannot("read", lib, e);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(lib + ": " + e.getMessage(), e);
         }
     }
 
@@ -87,6 +114,9 @@ public final class SimCommand implements Runnable {
     }
 
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
+        if (previous != null) {
+            return Run.withUpgrade(oneSeed, machines, withAuctions, previous, trace);
+        }
         return withAuctions
                 ? Run.withAuctions(oneSeed, machines, withFix, trace)
                 : Run.forSeed(oneSeed, machines, withFix, trace);

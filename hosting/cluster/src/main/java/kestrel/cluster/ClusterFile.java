@@ -11,6 +11,7 @@ import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What {@code cluster.toml} holds: the processes and their settings. The listing, keys and placement are not here,
  * since only the funds log may change them.
  *
+ * @param version the {@link FolderVersion}
  * @param id stamped on every data file
  * @param history the one that the restore which made the folder began. {@link History#UNKNOWN} if none did, or if a release
  *     before 0.5.0 did
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *     4.8 / 9.9 ms without it, and 4.9 / 11.7 and 5.6 / 14.6 with it (journal/small-machines.md)
  */
 public record ClusterFile(
+        int version,
         long id,
         long history,
         boolean test,
@@ -58,11 +61,11 @@ public record ClusterFile(
     }
 
     ClusterFile withMembers(List<ProcessSpec> changed) {
-        return new ClusterFile(id, history, test, spin, tls, shards, tuning, List.copyOf(changed));
+        return new ClusterFile(version, id, history, test, spin, tls, shards, tuning, List.copyOf(changed));
     }
 
     ClusterFile inHistory(long begun) {
-        return new ClusterFile(id, begun, test, spin, tls, shards, tuning, members);
+        return new ClusterFile(version, id, begun, test, spin, tls, shards, tuning, members);
     }
 
     static ClusterFile read(Path file) {
@@ -76,6 +79,7 @@ public record ClusterFile(
             List<ProcessSpec> members =
                     toml.tables("process").stream().map(ClusterFile::readMember).toList();
             return new ClusterFile(
+                    Math.max(toml.count("version"), FolderVersion.of(Rulebook.BASE)),
                     HexFormat.fromHexDigitsToLong(toml.text("id")),
                     toml.has("history") ? toml.number("history") : History.UNKNOWN,
                     toml.flag("test"),
@@ -96,8 +100,7 @@ public record ClusterFile(
     /** Every value has been checked to need no escaping. */
     String toml() {
         String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
-        StringBuilder toml =
-                new StringBuilder("""
+        StringBuilder toml = new StringBuilder("""
                 # A Kestrel cluster. Every host needs the same copy of this file.
                 version = %s
                 id = "%016x"
@@ -107,7 +110,7 @@ public record ClusterFile(
                 shards = %s
 
                 [tuning]
-                """.formatted(FolderVersion.CURRENT, id, restored, test, spin, tls, shards));
+                """.formatted(version, id, restored, test, spin, tls, shards));
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");

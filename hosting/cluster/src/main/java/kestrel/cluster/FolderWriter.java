@@ -37,6 +37,7 @@ final class FolderWriter {
         ClusterFolder folder = new ClusterFolder(
                 path,
                 new ClusterFile(
+                        FolderVersion.CURRENT,
                         new SecureRandom().nextLong(),
                         History.UNKNOWN,
                         plan.test,

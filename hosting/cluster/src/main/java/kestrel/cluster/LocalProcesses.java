@@ -125,10 +125,18 @@ public final class LocalProcesses {
         children.computeIfPresent(name, (_, child) -> child.process.isAlive() ? child : null);
     }
 
+    /** For when another program is to stop and start them: no exit counts as a failure any more. */
+    public void disown() {
+        children.clear();
+    }
+
     /** Nothing can be started afterwards, whatever other threads are in the middle of. */
     synchronized void killAllForGood() {
         ended = true;
-        kill((ClusterFolder.exists(folder.path()) ? folder.reload() : folder).names());
+        // Not by the cluster file, to which others may have added processes, or a later version.
+        NodeCommandLines.of(folder.path()).forEach(ProcessHandle::destroyForcibly);
+        kill(folder.names());
+        var _ = await(() -> NodeCommandLines.of(folder.path()).isEmpty(), KILL_TIMEOUT);
     }
 
     /** Sends all of them SIGKILL at once, and waits until they are gone. */

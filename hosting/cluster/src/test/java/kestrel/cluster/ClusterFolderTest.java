@@ -98,6 +98,23 @@ class ClusterFolderTest {
         assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageEndingWith("unknown key spinn");
     }
 
+    @Test
+    void anEditKeepsTheVersionThatTheFolderHas(@TempDir Path path) {
+        create(path);
+        ClusterFile made = ClusterFolder.open(path).file();
+        ClusterFile other = new ClusterFile(
+                7,
+                made.id(),
+                made.history(),
+                made.test(),
+                made.spin(),
+                made.tls(),
+                made.shards(),
+                made.tuning(),
+                made.members());
+        assertThat(other.withMembers(made.members()).toml()).contains("version = 7");
+    }
+
     /** Every release up to 0.4.0 refuses a cluster file whose version is not 1. */
     @Test
     void aProcessShutsEarlierReleasesOutBeforeItTouchesItsData(@TempDir Path path) throws IOException {

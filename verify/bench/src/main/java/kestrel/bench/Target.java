@@ -27,6 +27,7 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerTrade;
+import org.jspecify.annotations.Nullable;
 
 /** The running test cluster that a run sends to. All but its processes and their output work from any host. */
 public final class Target {
@@ -36,6 +37,7 @@ public final class Target {
     private final Cluster cluster;
     private final Credential operator;
     private final Listing listing;
+    private @Nullable OtherRelease upgradedTo;
 
     public Target(Cluster cluster) {
         this.cluster = cluster;
@@ -106,7 +108,20 @@ public final class Target {
         return index -> folder().clientOptions(operator, index);
     }
 
+    /** From now on only clients of this release are served, so that one's tools read the ledger and audit. */
+    public void upgradedTo(OtherRelease release) {
+        upgradedTo = release;
+    }
+
+    public boolean isUpgraded() {
+        return upgradedTo != null;
+    }
+
     void readTrades(Consumer<LedgerTrade> sink) {
+        if (upgradedTo != null) {
+            upgradedTo.readTrades(folder(), listing, sink);
+            return;
+        }
         try (Ledger ledger = new Ledger(folder().reload().spec())) {
             ledger.forEachTrade((_, trade) -> sink.accept(trade));
         }
@@ -114,6 +129,6 @@ public final class Target {
 
     /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
     List<String> audit() {
-        return ClosingAudit.run(folder());
+        return upgradedTo == null ? ClosingAudit.run(folder()) : upgradedTo.audit(folder());
     }
 }

@@ -9,17 +9,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import kestrel.log.Folder;
-import kestrel.node.Defect;
 import kestrel.node.Node;
-import kestrel.node.Quirks;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
-import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
@@ -132,6 +129,11 @@ final class Cluster {
         beyondRepair = true;
     }
 
+    /** Whether this release's rules are the active ones. */
+    boolean isFinalized() {
+        return wiring().venue().rulebook() == Rulebook.LATEST;
+    }
+
     boolean isLive() {
         return machines.stream().allMatch(machine -> machine.isDestroyed() || machine.isLive());
     }
@@ -146,20 +148,8 @@ final class Cluster {
                 ? sharedArchive
                 : ownArchives.computeIfAbsent(
                         process.name(), _ -> world.host(process.name()).disk("archive"));
-        Folder data = new Folder(disk, "", file.id());
-        Machine machine = new Machine(
-                world,
-                process,
-                platform -> new Node(
-                        file,
-                        History.UNKNOWN,
-                        process.name(),
-                        platform,
-                        disk,
-                        archive,
-                        new Quirks(Defect.find(data), blueprint.tradesPerEntry(), hastyHelper)),
-                this::isBeyondRepair);
-
+        var launch = new Program.Launch(file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper);
+        Machine machine = new Machine(world, process, launch, this::isBeyondRepair, this::isFinalized);
         machines.add(machine);
         byName.put(process.name(), machine);
         return machine;
@@ -175,7 +165,7 @@ final class Cluster {
     }
 
     private void readLogs(Machine machine) {
-        machine.sources().forEach(source -> logs.check(machine.name(), source, world.nanos()));
+        machine.logs().forEach(log -> logs.check(log, world.nanos()));
     }
 
     private void makeRound() {

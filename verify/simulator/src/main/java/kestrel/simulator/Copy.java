@@ -1,29 +1,24 @@
 package kestrel.simulator;
 
 import java.util.Optional;
-import kestrel.log.Block;
-import kestrel.log.Cursor;
 import kestrel.log.Folder;
-import kestrel.log.Log;
 import kestrel.log.SnapshotFile;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.stream.Source;
 import kestrel.protocol.MalformedException;
 
 /** One machine's copy of one service. */
 record Copy(String service, Machine machine) {
     /** Whether the copy is live, has synced its log this far, and has no damage on disk, noticed or not. */
     boolean isSound(long position, long clusterId) {
-        for (Source source : machine.sources()) {
-            Log log = source.store().log();
-            if (log != null && source.store().service().equals(service)) {
-                ServiceStatus status = source.store().status(source);
+        for (Program.HeldLog log : machine.logs()) {
+            if (log.isOpen() && log.service().equals(service)) {
+                ServiceStatus status = log.status();
                 return status.live()
                         && status.whole()
                         && !machine.host.disk().isFailingReads()
                         && status.settled() >= position
-                        && isIntact(log, status.settled())
+                        && log.isIntactTo(status.settled())
                         && hasIntactSnapshots(
                                 status, new Folder(machine.host.disk(), Store.snapshotPath(service), clusterId));
             }
@@ -33,10 +28,7 @@ record Copy(String service, Machine machine) {
 
     /** What the copy says of itself, if its process runs it. */
     Optional<ServiceStatus> status() {
-        return machine.sources().stream()
-                .filter(source -> source.store().service().equals(service))
-                .map(source -> source.store().status(source))
-                .findFirst();
+        return log().map(Program.HeldLog::status);
     }
 
     boolean claimsWhole() {
@@ -45,11 +37,7 @@ record Copy(String service, Machine machine) {
 
     /** Zero while its process is down. */
     long logEnd() {
-        return machine.sources().stream()
-                .filter(source -> source.store().service().equals(service))
-                .map(source -> source.store().log())
-                .mapToLong(log -> log == null ? 0 : log.end())
-                .sum();
+        return log().map(Program.HeldLog::end).orElse(0L);
     }
 
     @Override
@@ -57,13 +45,10 @@ record Copy(String service, Machine machine) {
         return service + " on " + machine;
     }
 
-    private static boolean isIntact(Log log, long end) {
-        Cursor first = log.segments().startCursor(log.start());
-        return first != null
-                && log.segments()
-                                .scan(first, end, new Block(log.options().blockBytes()))
-                                .position()
-                        >= end;
+    private Optional<Program.HeldLog> log() {
+        return machine.logs().stream()
+                .filter(log -> log.service().equals(service))
+                .findFirst();
     }
 
     private static boolean hasIntactSnapshots(ServiceStatus status, Folder folder) {

@@ -85,13 +85,13 @@ final class Hindsight {
 
     /** Stands in for a shard's reports after a position, up to a time or a position, whichever comes first. */
     void fillIn(int shard, long from, long toMicros, long toPosition) {
-        List<LogAgreement.Seen> entries =
+        List<Program.Seen> entries =
                 logs.entriesFrom(ServiceNames.shard(shard), Math.max(from, filledTo.getOrDefault(shard, 0L)));
         if (entries == null) {
             evidence.missedReports();
             return;
         }
-        for (LogAgreement.Seen entry : entries) {
+        for (Program.Seen entry : entries) {
             if (entry.micros() <= toMicros && entry.start() < toPosition) {
                 entryMicros = entry.micros();
                 replay(Decoder.of(entry.payload()));
@@ -102,8 +102,8 @@ final class Hindsight {
 
     /** An auction may have begun before any trader was there to hear of it. */
     void recallPhases(int shard, long toPosition) {
-        for (LogAgreement.Seen entry : Objects.requireNonNullElse(
-                logs.entriesFrom(ServiceNames.shard(shard), 0), List.<LogAgreement.Seen>of())) {
+        for (Program.Seen entry :
+                Objects.requireNonNullElse(logs.entriesFrom(ServiceNames.shard(shard), 0), List.<Program.Seen>of())) {
             result.wrap(Decoder.of(entry.payload()));
             while (entry.start() < toPosition && result.hasNext()) {
                 if (result.next() == LaneRecord.PHASE) {

@@ -6,66 +6,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import kestrel.log.Block;
-import kestrel.log.Entry;
-import kestrel.log.Log;
-import kestrel.pipeline.stream.Source;
-import kestrel.protocol.Encoder;
-import kestrel.protocol.Stamp;
+import kestrel.simulator.Program.Seen;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that whatever any copy of a log has ever let out is the same in every copy, for ever after. */
 final class LogAgreement {
-    @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Seen(long start, long end, int chain, String process, long micros, byte[] payload) {}
-
-    private record Reader(Log log, long position) {}
-
     /** For each service, its entries by the position after them. */
     private final Map<String, NavigableMap<Long, Seen>> entries = new HashMap<>();
 
     /** For each service, when its log first reached each length. Entries may be readable only later. */
     private final Map<String, NavigableMap<Long, Long>> reachedNanos = new HashMap<>();
 
-    private final Map<String, Reader> readers = new HashMap<>();
-    private final Block scratch = new Block(0);
-    private final Entry entry = new Entry();
-
-    void check(String process, Source source, long nowNanos) {
-        Log log = source.store().log();
-        if (log == null) {
+    void check(Program.HeldLog log, long nowNanos) {
+        if (!log.isOpen()) {
             return;
         }
-        String service = source.store().service();
+        String service = log.service();
         NavigableMap<Long, Long> reached = reachedNanos.computeIfAbsent(service, _ -> new TreeMap<>());
-        if (reached.ceilingKey(source.visible()) == null) {
-            reached.put(source.visible(), nowNanos);
+        if (reached.ceilingKey(log.visible()) == null) {
+            reached.put(log.visible(), nowNanos);
         }
-        String copy = service + "@" + process;
-        Reader reader = readers.get(copy);
-        long position = Math.max(log.start(), reader != null && reader.log.equals(log) ? reader.position : 0);
-        while (position < source.visible()) {
-            Block block = log.cached(position);
-            if (block == null) {
-                block = scratch;
-                log.segments().read(position, log.stored(), log.options().blockBytes(), scratch);
-            }
-            if (!block.holds(position)) {
-                // Damage or a hole, which the copy has yet to repair.
-                Long nextSegment = log.segments().starts().higher(position);
-                // A segment that starts among uncommitted entries may be dropped, and then no entry need start there.
-                if (nextSegment == null || nextSegment > source.visible()) {
-                    break;
-                }
-                position = nextSegment;
-                continue;
-            }
-            for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
-                entry.read(block, position);
-                compare(service, position, process);
-            }
-        }
-        readers.put(copy, new Reader(log, position));
+        log.readOn().forEach(entry -> compare(service, entry));
     }
 
     /** The furthest that any copy of the log has been seen to reach. */
@@ -80,7 +41,7 @@ final class LogAgreement {
         List<Seen> later = List.copyOf(entries.getOrDefault(service, Collections.emptyNavigableMap())
                 .tailMap(position, false)
                 .values());
-        long bytes = later.stream().mapToLong(seen -> seen.end - seen.start).sum();
+        long bytes = later.stream().mapToLong(seen -> seen.end() - seen.start()).sum();
         return seenAtNanos(service, position + bytes) == Long.MAX_VALUE && position + bytes >= end(service)
                 ? later
                 : null;
@@ -93,16 +54,14 @@ final class LogAgreement {
         return next == null ? Long.MAX_VALUE : next.getValue();
     }
 
-    private void compare(String service, long start, String process) {
-        long end = entry.end();
+    private void compare(String service, Seen entry) {
         NavigableMap<Long, Seen> seen = entries.computeIfAbsent(service, _ -> new TreeMap<>());
-        Map.Entry<Long, Seen> overlap = seen.higherEntry(start);
-        if (overlap == null || overlap.getValue().start >= end) {
-            byte[] payload = new Encoder().raw(entry.payload()).toArray();
-            seen.put(end, new Seen(start, end, entry.chain(), process, Stamp.micros(entry.stamp()), payload));
-        } else if (overlap.getKey() != end || overlap.getValue().chain != entry.chain()) {
-            throw new Failure("the " + service + " log differs at position " + start + ": " + process
-                    + " holds another entry than " + overlap.getValue().process + " did");
+        Map.Entry<Long, Seen> overlap = seen.higherEntry(entry.start());
+        if (overlap == null || overlap.getValue().start() >= entry.end()) {
+            seen.put(entry.end(), entry);
+        } else if (overlap.getKey() != entry.end() || overlap.getValue().chain() != entry.chain()) {
+            throw new Failure("the " + service + " log differs at position " + entry.start() + ": " + entry.process()
+                    + " holds another entry than " + overlap.getValue().process() + " did");
         }
     }
 }

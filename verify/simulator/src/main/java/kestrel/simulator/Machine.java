@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.regex.Pattern;
 import kestrel.log.ForeignDataException;
 import kestrel.node.Node;
 import kestrel.pipeline.health.Sickness;
@@ -27,23 +27,33 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
     private static final Duration LEAVING_TIME = Duration.ofSeconds(2);
 
+    private static final Pattern SAYS_TOO_OLD = Pattern.compile("run the (later release|release that wrote it)");
+
     final ProcessSpec process;
     final Host host;
     private final World world;
-    private final Function<Platform, Node> program;
+    private final Program.Launch launch;
     private final BooleanSupplier mayGiveUp;
+    private final BooleanSupplier finalized;
     private final Set<String> deleted = new HashSet<>();
     private @Nullable BiFunction<Platform, Node, Agent> companion;
-    private @Nullable Node node;
+    private Program.Installation installed = NodeProgram.INSTALLATION;
+    private @Nullable Program node;
     private long downUntilNanos;
     private boolean damaged;
     private boolean foreign;
 
     /** {@code mayGiveUp} holds once a run is beyond repair, when stopping on a broken invariant is the right answer. */
-    Machine(World world, ProcessSpec process, Function<Platform, Node> program, BooleanSupplier mayGiveUp) {
+    Machine(
+            World world,
+            ProcessSpec process,
+            Program.Launch launch,
+            BooleanSupplier mayGiveUp,
+            BooleanSupplier finalized) {
         this.world = world;
         this.process = process;
-        this.program = program;
+        this.launch = launch;
+        this.finalized = finalized;
         this.mayGiveUp = mayGiveUp;
         host = world.host(process.name());
         host.onCrash(this::onCrash);
@@ -75,11 +85,27 @@ final class Machine {
     }
 
     long vital(Vital vital) {
-        return host.isRunning() && node != null ? node.vitals().sum(vital) : 0;
+        return host.isRunning() && node != null ? node.vital(vital) : 0;
     }
 
+    List<Program.HeldLog> logs() {
+        return host.isRunning() && node != null ? node.logs() : List.of();
+    }
+
+    /** More than {@link #logs} shows, but not for a machine that may run the old release. */
     Collection<Source> sources() {
-        return host.isRunning() && node != null ? node.sources() : List.of();
+        return host.isRunning() && node != null ? ((NodeProgram) node).node.sources() : List.of();
+    }
+
+    /** For its next start. */
+    void install(Program.Installation release) {
+        installed = release;
+    }
+
+    /** Installed, or still running. */
+    boolean hasOldRelease() {
+        return !NodeProgram.INSTALLATION.equals(installed)
+                || (host.isRunning() && node != null && !(node instanceof NodeProgram));
     }
 
     void stop(boolean powerLost, Duration outage) {
@@ -94,7 +120,7 @@ final class Machine {
 
     /** As a supervisor does: it asks, and kills the node when that is ready or its time is up. */
     void leave(Duration outage) {
-        Node asked = node;
+        Program asked = node;
         if (!host.isRunning() || asked == null) {
             return;
         }
@@ -132,12 +158,12 @@ final class Machine {
     }
 
     private Agent start(Platform platform) {
-        Node started = program.apply(platform);
+        Program started = installed.start(launch, platform);
         node = started;
         if (companion == null) {
             return started;
         }
-        Agent other = companion.apply(platform, started);
+        Agent other = companion.apply(platform, ((NodeProgram) started).node);
         return nowNanos -> Math.min(started.step(nowNanos), other.step(nowNanos));
     }
 
@@ -189,7 +215,10 @@ final class Machine {
 
     private void onCrash(RuntimeException cause) {
         String message = String.valueOf(cause.getMessage());
-        if (cause instanceof ForeignDataException && foreign) {
+        if (SAYS_TOO_OLD.matcher(message).find() && hasOldRelease() && finalized.getAsBoolean()) {
+            installed = NodeProgram.INSTALLATION;
+        } else if (cause.getClass().getName().equals(ForeignDataException.class.getName()) && foreign) {
+            // By name, since it may be the old release's class.
             foreign = false;
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)

@@ -66,6 +66,7 @@ public final class Run {
     private final Operator operator;
     private final Clerk clerk;
     private final @Nullable Grower grower;
+    private final @Nullable Upgrader upgrader;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
     private @Nullable Onlooker onlooker;
@@ -78,6 +79,16 @@ public final class Run {
     }
 
     private Run(long seed, int machines, Controls controls, Plot plot, @Nullable Trace trace) {
+        this(seed, machines, controls, plot, null, trace);
+    }
+
+    private Run(
+            long seed,
+            int machines,
+            Controls controls,
+            Plot plot,
+            @Nullable PreviousRelease previous,
+            @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -102,13 +113,19 @@ public final class Run {
         Blueprint guarded = controls.used() ? plain.withProtection() : plain;
         Blueprint blueprint = controls.auctions() ? guarded.withBreakers() : guarded;
         spec = blueprint.spec();
-        cluster = new Cluster(world, blueprint, plot.ownArchives());
+        cluster = new Cluster(
+                world,
+                previous == null
+                        ? blueprint
+                        : new Blueprint(spec, blueprint.venue().withRulebook(previous.rulebook())),
+                plot.ownArchives());
         redundancy = new Redundancy(cluster);
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
+        upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
                 .mapToObj(index -> new Trader(world, scenario, cluster, evidence, grace, controls, index))
@@ -135,6 +152,13 @@ public final class Run {
     public static Result withAuctions(long seed, int machines, boolean withFix, @Nullable Trace trace) {
         Run run = new Run(seed, machines, Controls.draw(seed).withAuctions(), Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
+    }
+
+    /** The same, in a venue that is upgraded from the previous release. */
+    public static Result withUpgrade(
+            long seed, int machines, boolean withAuctions, PreviousRelease previous, @Nullable Trace trace) {
+        Controls controls = withAuctions ? Controls.draw(seed).withAuctions() : Controls.draw(seed);
+        return new Run(seed, machines, controls, Plot.draw(seed, machines), previous, trace).play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */
@@ -269,6 +293,9 @@ public final class Run {
         if (grower != null) {
             grower.start();
         }
+        if (upgrader != null) {
+            upgrader.start(scenario.storm());
+        }
         world.runFor(scenario.storm());
         storm.stop();
         operator.stop();
@@ -282,6 +309,9 @@ public final class Run {
     }
 
     private void recover() {
+        if (upgrader != null) {
+            await("the upgrade to be finalized, and the old release to stop", upgrader::isDone);
+        }
         await("every process to be live", () -> funded && cluster.isLive());
         if (grower != null) {
             await("the new partitions", grower::isDone);

@@ -66,7 +66,7 @@ final class WrongClocks {
     private void requireNoEarlyStamp() {
         for (Machine machine : cluster.machines) {
             if (machine.isFunds()) {
-                machine.sources().forEach(log -> {
+                machine.logs().forEach(log -> {
                     long aheadMicros = Stamp.micros(log.watermark()) - world.trueWallMicros();
                     // Until clients hear of it, a new partition has stamps and nothing to date with them.
                     boolean forking = machine.process.partition()

@@ -79,7 +79,9 @@ public final class Chaos {
                     stage.processes().forEach(process -> narrow.inflict(target.folder(), process));
                 }
                 scenario.play(stage, scale);
-                PeakMemory.report(stage);
+                if (!target.isUpgraded()) {
+                    PeakMemory.report(stage);
+                }
             } catch (CommandException e) {
                 return run.abandon(String.valueOf(e.getMessage()));
             }
@@ -97,6 +99,8 @@ public final class Chaos {
         all.put("replay-storm-one-twin", new ReplayStorm(ReplayStorm.Variant.ONE_TWIN));
         all.put("replay-storm-corrupt", new ReplayStorm(ReplayStorm.Variant.CORRUPT));
         all.put("restart-times", new RestartTimes());
+        all.put("rolling-upgrade", new RollingUpgrade(false));
+        all.put("rolling-upgrade-kills", new RollingUpgrade(true));
         all.put("settlement-lag", new SettlementLag(SettlementLag.Variant.PLAIN));
         all.put("settlement-lag-small-budget", new SettlementLag(SettlementLag.Variant.SMALL_BUDGET));
         all.put("settlement-lag-shard-kills", new SettlementLag(SettlementLag.Variant.SHARD_KILLS));

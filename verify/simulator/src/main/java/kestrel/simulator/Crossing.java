@@ -89,9 +89,9 @@ record Crossing(ClassLoader from, ClassLoader to) {
             return value;
         }
         Crossing back = new Crossing(to, from);
-        return Proxy.newProxyInstance(to, new Class<?>[] {counterpart(face)}, (proxy, method, arguments) -> {
-            if (method.getName().equals("equals")) {
-                return proxy == arguments[0];
+        return Proxy.newProxyInstance(to, new Class<?>[] {counterpart(face)}, (_, method, arguments) -> {
+            if (method.getDeclaringClass() == Object.class) {
+                return method.invoke(value, arguments);
             }
             Method real = Objects.requireNonNull(METHODS.get(face).get(method.getName()), method::toString);
             Object[] carried = arguments == null

@@ -19,14 +19,7 @@ class RollingUpgradeTest {
 
     @Test
     void mixedReleasesKeepThePromisesInSimulatedStorms() throws IOException, InterruptedException {
-        Process sim = new ProcessBuilder(
-                        NEXT,
-                        "sim",
-                        "--seed=1",
-                        "--runs=12",
-                        "--threads=2",
-                        "--upgrade-from",
-                        System.getProperty("java.class.path"))
+        Process sim = new ProcessBuilder(NEXT, "sim", "--seed=1", "--runs=12", "--threads=2")
                 .redirectErrorStream(true)
                 .start();
         String output = new String(sim.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

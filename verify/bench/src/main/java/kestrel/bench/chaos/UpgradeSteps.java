@@ -125,7 +125,8 @@ final class UpgradeSteps {
     private void returnWithOldRelease(String name) {
         stage.kill(List.of(name));
         List<String> before = files(name);
-        start(Version.OLD, name);
+        // It ends before it notes a start.
+        stage.start(List.of(name));
         var _ = stage.run.await(Load.PATIENCE, () -> processes.exitCause(name).isPresent());
         String cause = processes
                 .exitCause(name)

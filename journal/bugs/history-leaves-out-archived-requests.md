@@ -7,8 +7,7 @@ as was an order that had been placed before `--from`.
 
 **Cause.** To be quick, the archive was not searched if the shard's log or the ledger showed the order. And the search knew a cancel only by its target.
 
-**Fix.** Funds logs under 512 MiB are always searched whole. Beyond that, an answer from part of the archive says so, and denies nothing. A cancel or replace is found by its own id too.
+**Fix.** The whole archive is searched, unless `--from` or `--to` narrows that and finds the order; the answer then says so. A cancel or replace is found by its own id too.
+The first fix did that only for funds logs under 512 MiB, and beyond that still left a reused id out, with a warning. No size decides anything now.
 
-**Test.** `OrderRecordTest`. No test has a log beyond that size.
-
-**Cost.** Up to a few seconds for each `history`. A long archive needs an index to do better.
+**Test.** `OrderRecordTest`.

@@ -7,4 +7,4 @@ before it asked whether the log was still open.
 
 **Fix.** It asks first.
 
-**Test.** None in the build. The seed fails at that commit, and passes there with only this change.
+**Test.** `StoreTest.aRepairWhoseLogIsClosedWhileItReadsItsTailCopyOnlyFails`, which fails alike without the fix. The seed fails at that commit, and passes there with only this change.

@@ -2,6 +2,7 @@ package kestrel.cli.read;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.UnaryOperator;
 import kestrel.audit.History;
 import kestrel.audit.OrderHistory;
 import kestrel.cli.options.Arguments;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
         description = {
             "Prints one order's history as CSV, from its request to its postings.",
             "Its trades and postings are kept for good, and the rest for 30 days by default.",
-            "--from and --to say how much of a long archive to search."
+            "--from and --to narrow the search of the archive."
         })
 public final class HistoryCommand implements Runnable {
     @Mixin
@@ -51,14 +52,18 @@ public final class HistoryCommand implements Runnable {
         try (History history = Clients.history(dir.open())) {
             History.Moment now = history.now();
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
-            OrderHistory found = OrderHistory.find(now, account, order, pair, period.isGiven() ? period::limit : null);
+            OrderHistory found = OrderHistory.find(now, account, order, pair, period::limit);
+            boolean isNarrowed = period.isGiven() && !found.isEmpty();
+            if (period.isGiven() && !isNarrowed) {
+                found = OrderHistory.find(now, account, order, pair, UnaryOperator.identity());
+            }
             if (found.isEmpty()) {
                 throw new CommandException(absence(found));
             }
             try (CsvOutput out = CsvOutput.toStandardOutput(HistoryRows.HEADER)) {
                 found.tell(new HistoryRows(now.listing(), account, order, found.reversed(), out));
             }
-            tellWhatIsLeftOut(found);
+            tellWhatIsLeftOut(found, isNarrowed);
         }
     }
 
@@ -67,18 +72,15 @@ public final class HistoryCommand implements Runnable {
             return "cannot tell whether account %d had an order %d: none traded, and %s"
                     .formatted(account, order, missingRequests(found));
         }
-        if (found.leavesOutRequests()) {
-            return "cannot tell whether account %d had an order %d: no request for it lies in that period; widen it"
-                    .formatted(account, order);
-        }
+
         return "account %d has no order %d%s; a rejected request leaves no history"
                 .formatted(account, order, pairName == null ? "" : " on " + pairName);
     }
 
-    private static void tellWhatIsLeftOut(OrderHistory found) {
-        if (found.leavesOutRequests()) {
+    private static void tellWhatIsLeftOut(OrderHistory found, boolean isNarrowed) {
+        if (isNarrowed) {
             Progress.say(
-                    "not all of the archive was searched, so requests under this id may be missing; --from and --to say how much to search");
+                    "not all of the archive was searched, so requests under this id from outside that period may be missing");
         }
         if (found.lacksResults()) {
             Progress.say("some resting or done rows are missing, since the archive lacks what they follow from");

@@ -122,16 +122,17 @@ final class CopyServer {
         }
     }
 
+    /** No cache takes these entries, so a small one is no reason for small blocks, each of which costs a round trip. */
     private static void readForArchive(Store<?> store, Cursor from, long limit, Block into, Consumer<Boolean> done) {
         Log log = Objects.requireNonNull(store.log());
         if (store.archiver == null || from.position() < log.start()) {
-            store.read(from, limit, into, done);
+            store.read(from, limit, ArchiveReader.READ_BYTES, into, done);
             return;
         }
         // If the storage is away on both, the other would take an empty folder for it, and fill that from this log.
         store.archiver.isThere(there -> {
             if (there && log.equals(store.log())) {
-                store.read(from, limit, into, done);
+                store.read(from, limit, ArchiveReader.READ_BYTES, into, done);
             } else {
                 done.accept(false);
             }

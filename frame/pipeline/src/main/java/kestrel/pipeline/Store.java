@@ -489,13 +489,17 @@ public final class Store<M extends StateMachine> {
 
     /** Reads entries that have left memory, from the log's files or the archive. */
     public void read(Cursor cursor, long limit, Block into, Consumer<Boolean> done) {
+        read(cursor, limit, options.blockBytes(), into, done);
+    }
+
+    void read(Cursor cursor, long limit, int wantedBytes, Block into, Consumer<Boolean> done) {
         Log current = Objects.requireNonNull(log);
         long end = Math.min(limit, current.stored());
         if (archiver != null && cursor.position() < current.start()) {
-            archiver.read(cursor, end, options.blockBytes(), into, done);
+            archiver.read(cursor, end, wantedBytes, into, done);
             return;
         }
-        host.readWorker.submit(() -> current.segments().readAfter(cursor, end, options.blockBytes(), into), found -> {
+        host.readWorker.submit(() -> current.segments().readAfter(cursor, end, wantedBytes, into), found -> {
             if (!found && cursor.position() >= current.start()) {
                 suspectDamage();
             }

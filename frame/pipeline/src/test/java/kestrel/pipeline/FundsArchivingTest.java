@@ -17,10 +17,12 @@ import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,25 @@ class FundsArchivingTest {
         assertThat(first(ofA)).isEqualTo(first(ofB));
         assertThat(readable(ofA, Objects.requireNonNull(files(ofB).startCursor(first(ofB)))))
                 .isGreaterThanOrEqualTo(a().status().start());
+    }
+
+    @Test
+    void anotherMemberIsGivenAWholeFileAtOnceHoweverSmallTheCache() {
+        start(false);
+        record(200);
+        trim();
+        Encoder question = new Encoder().text(Tape.FUNDS).varint(Long.MAX_VALUE);
+        Cursor.START.write(question);
+        Block given = new Block(0);
+        rig.world
+                .host("a")
+                .post(() -> a().link("b").call(MessageType.READ_ARCHIVED, question, answer -> {
+                    assertThat(Objects.requireNonNull(answer).u8()).isEqualTo(CopyServer.BLOCK);
+                    given.read(answer);
+                }));
+
+        rig.await(() -> !given.isEmpty());
+        assertThat(given.end()).isEqualTo(files(ofB).fileEnd(0));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.Log;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;
@@ -109,6 +110,23 @@ class StoreTest {
         List<Tape> restarted = List.of(rig.tape("a", "tape"), rig.tape("b", "tape"));
         rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
         assertThat(disk.readAll(last)).isEqualTo(intact);
+    }
+
+    @Test
+    void aRepairWhoseLogIsClosedWhileItReadsItsTailCopyOnlyFails() {
+        Log log = Objects.requireNonNull(a.store().log());
+        long last = log.segments().starts().last();
+        List<Boolean> changed = new ArrayList<>();
+        a.hasPeer = false;
+        rig.world.host("a").post(() -> {
+            Mender mender = new Mender(a.host, a.store(), log, changed::add);
+            mender.mend(last, log.segments().startCursor(last));
+            mender.rest();
+            a.store().delete();
+        });
+
+        rig.await(() -> !changed.isEmpty());
+        assertThat(changed).containsExactly(false);
     }
 
     @Test

@@ -63,7 +63,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     }
 
     private final Mesh mesh;
-    private final Host host;
+    final Host host;
     private final Store<Stateless> store;
     private final ArrayDeque<Long> unwritten = new ArrayDeque<>();
     private @Nullable Log log;
@@ -74,6 +74,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     final List<Long> openings = new ArrayList<>();
 
     boolean lostLog;
+    boolean hasPeer = true;
     boolean snapshots = true;
     int stateBytes;
 
@@ -247,7 +248,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     @Override
     public List<String> peers() {
-        return List.of(mesh.self().equals("a") ? "b" : "a");
+        return hasPeer ? List.of(mesh.self().equals("a") ? "b" : "a") : List.of();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package kestrel.audit;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import kestrel.cluster.Progress;
@@ -25,17 +26,8 @@ record ArchivedRequests(List<Page.Found> slices, long unknownBefore) {
             slices.addAll(part.slices);
             unknownBefore = Math.max(unknownBefore, part.unknownBefore);
         }
+        slices.sort(Comparator.comparingLong(Page.Found::stamp));
         return new ArchivedRequests(slices, unknownBefore);
-    }
-
-    /** About how much the funds logs have ever held, together. */
-    static long logBytes(History.Moment now, Search search) {
-        Search end = search.between(Long.MAX_VALUE, Long.MAX_VALUE);
-        long bytes = 0;
-        for (int partition = 0; partition < now.listing().partitions(); partition++) {
-            bytes += now.fundsPage(partition, 0, end).reached();
-        }
-        return bytes;
     }
 
     /** Members can have archives of their own, so each is asked for what those before it lacked. */

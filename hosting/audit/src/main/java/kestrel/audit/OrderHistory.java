@@ -1,12 +1,10 @@
 package kestrel.audit;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import kestrel.history.Page;
@@ -75,26 +72,19 @@ public final class OrderHistory {
 
     private record EntryId(long stamp, int lane) {}
 
-    /** Some seconds' reading. The ledger has answered at once for an order that traded, so more is read only on request. */
-    private static final long UNASKED_BYTES = 2L << 30;
-
-    /** Funds logs up to this long are searched whole, whatever else is known, since that takes a few seconds. */
-    private static final long SEARCHED_BYTES = 512L << 20;
-
     private final long account;
     private final long order;
     private final @Nullable Pair pair;
     private final List<Piece> pieces = new ArrayList<>();
     private final Set<TradeId> trades = new HashSet<>();
-    private final Map<Integer, LongSummaryStatistics> tradeStamps = new TreeMap<>();
+
     private final Set<TradeId> reversed = new HashSet<>();
     private final Set<RequestId> inShardLogs = new HashSet<>();
     private final Search search;
     private long unknownBefore;
     private boolean hasRows;
-    private boolean hasFirstRequest;
+
     private boolean lacksResults;
-    private boolean leavesOutRequests;
 
     private OrderHistory(long account, long order, @Nullable Pair pair) {
         this.account = account;
@@ -106,11 +96,10 @@ public final class OrderHistory {
     /**
      * Without a pair, it looks in every shard, since the id may have been used again on any.
      *
-     * @param period narrows the search of long funds logs, which reads all that they hold. With null, those are searched only if
-     *     nothing else shows the order's terms
+     * @param period narrows the search of the archived requests
      */
     public static OrderHistory find(
-            History.Moment now, long account, long order, @Nullable Pair pair, @Nullable UnaryOperator<Search> period) {
+            History.Moment now, long account, long order, @Nullable Pair pair, UnaryOperator<Search> period) {
         OrderHistory history = new OrderHistory(account, order, pair);
         Search search = history.search;
         now.readLedger(search, history::addTrades);
@@ -129,27 +118,16 @@ public final class OrderHistory {
             }
             searches.forEach(found -> history.pieces.addAll(Futures.join(found)));
         }
-        history.addOldRequests(now, period);
+        history.addOldRequests(now, period.apply(search));
         history.pieces.sort(
                 Comparator.comparingLong((Piece piece) -> piece.entry.stamp()).thenComparing(Piece::source));
         return history;
     }
 
-    private void addOldRequests(History.Moment now, @Nullable UnaryOperator<Search> period) {
+    private void addOldRequests(History.Moment now, Search wanted) {
         pieces.stream().filter(piece -> piece.source == Source.SHARD).forEach(this::noteResults);
         // Only a search shows an id that was used before, or a request that came after the order's end.
-        boolean isShort = ArchivedRequests.logBytes(now, search) <= SEARCHED_BYTES;
-        Search wanted = period == null ? search : period.apply(search);
-        wanted = isShort ? search : wanted;
-        leavesOutRequests = !isShort && period != null;
-        if (!isShort && period == null && (hasFirstRequest || !trades.isEmpty())) {
-            leavesOutRequests = true;
-            if (!hasFirstRequest) {
-                replayAroundTrades(now);
-            }
-            return;
-        }
-        long toStamp = wanted.toStamp();
+
         ArchivedRequests archived = ArchivedRequests.find(now, wanted);
         unknownBefore = archived.unknownBefore();
         Map<Integer, Map<RequestId, Long>> stampsByShard = new TreeMap<>();
@@ -159,37 +137,25 @@ public final class OrderHistory {
                     slice,
                     request -> stampsByShard
                             .computeIfAbsent(
-                                    now.listing().pairs().get(request.pair).shard(), _ -> new HashMap<>())
+                                    now.listing().pairs().get(request.pair).shard(), _ -> new LinkedHashMap<>())
                             .put(new RequestId(request), slice.stamp()));
         }
         hasRows |= !stampsByShard.isEmpty();
-        stampsByShard.forEach((shard, stamps) -> {
+        stampsByShard.forEach((shard, stamps) -> stamps.forEach((request, stamp) -> {
+            // Each use of the id has a replay of its own, since weeks may lie between them.
             try {
-                long first = Collections.min(stamps.values());
-                ShardReplay replay = new ShardReplay(now, shard, first, toStamp, Long.MAX_VALUE);
-                replay(replay, shard, _ -> inShardLogs.containsAll(stamps.keySet()));
-                lacksResults |= !inShardLogs.containsAll(stamps.keySet());
+                if (!inShardLogs.contains(request)) {
+                    replay(new ShardReplay(now, shard, stamp, wanted.toStamp()), shard, request);
+                }
+                lacksResults |= !inShardLogs.contains(request);
             } catch (ShardReplay.Missing _) {
                 lacksResults = true;
             }
-        });
+        }));
     }
 
-    /** The trades say where to look, so the archive need not be searched. */
-    private void replayAroundTrades(History.Moment now) {
-        tradeStamps.forEach((pairId, stamps) -> {
-            int shard = now.listing().pairs().get(pairId).shard();
-            try {
-                ShardReplay replay = new ShardReplay(now, shard, stamps.getMin(), Long.MAX_VALUE, UNASKED_BYTES);
-                replay(replay, shard, stamp -> stamp >= stamps.getMax());
-            } catch (ShardReplay.Missing _) {
-                lacksResults = true;
-            }
-        });
-    }
-
-    /** Goes on until the order has ended, at a stamp that the test accepts. */
-    private void replay(ShardReplay replay, int shard, LongPredicate isFarEnough) throws ShardReplay.Missing {
+    /** Goes on until the shard has taken the request, and the order has ended. */
+    private void replay(ShardReplay replay, int shard, RequestId request) throws ShardReplay.Missing {
         Set<Long> known = pieces.stream()
                 .filter(piece -> piece.source == Source.SHARD && piece.lane == shard)
                 .map(piece -> piece.entry.stamp())
@@ -211,7 +177,7 @@ public final class OrderHistory {
                 pieces.add(new Piece(copy, shard, Source.SHARD));
                 noteResults(pieces.getLast());
             }
-            if (!isOpen && !results.leavesWork() && isFarEnough.test(entry.stamp())) {
+            if (!isOpen && !results.leavesWork() && inShardLogs.contains(request)) {
                 return;
             }
         }
@@ -220,7 +186,7 @@ public final class OrderHistory {
     private void noteResults(Piece piece) {
         forEachResult(piece, (kind, result) -> {
             hasRows = true;
-            hasFirstRequest |= kind == LaneRecord.REQUEST && result.request.action == Action.NEW;
+
             // A cancel or replace that is asked for by its own id shows only by its end.
             if (result.request.account == account) {
                 inShardLogs.add(new RequestId(result.request));
@@ -236,11 +202,6 @@ public final class OrderHistory {
     /** Whether a replay met a gap in the archive. */
     public boolean lacksResults() {
         return lacksResults;
-    }
-
-    /** Whether part of the archive has not been searched for its requests. */
-    public boolean leavesOutRequests() {
-        return leavesOutRequests;
     }
 
     /** Those of its trades. */
@@ -289,12 +250,9 @@ public final class OrderHistory {
     private void addTrades(Page page) {
         reversed.addAll(page.reversed());
         addLedgerPage(page);
-        page.forEachRecord((stamp, _, record) -> {
+        page.forEachRecord((_, _, record) -> {
             if (isWanted(record.trade.pair)) {
                 trades.add(TradeId.of(record.trade));
-                tradeStamps
-                        .computeIfAbsent(record.trade.pair, _ -> new LongSummaryStatistics())
-                        .accept(stamp);
             }
         });
     }

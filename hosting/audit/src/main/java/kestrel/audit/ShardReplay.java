@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a shard's old results again, from a checkpoint or from nothing, and from the archived funds logs. Calls block. */
 final class ShardReplay {
-    /** No member's archive has the entries that come next, or the replay has read all that it may. */
+    /** No member's archive has the entries that come next. */
     static final class Missing extends Exception {}
 
     private final History.Moment now;
@@ -39,11 +39,8 @@ final class ShardReplay {
     /** The lane whose next slice has yet to be fetched. */
     private @Nullable Lane taken;
 
-    private long bytesLeft;
-
-    /** It starts before one stamp, and ends before the other. It reads about {@code mostBytes} of funds log at most. */
-    ShardReplay(History.Moment now, int shard, long fromStamp, long toStamp, long mostBytes) throws Missing {
-        bytesLeft = mostBytes;
+    /** It starts before one stamp, and ends before the other. */
+    ShardReplay(History.Moment now, int shard, long fromStamp, long toStamp) throws Missing {
         this.now = now;
         this.shard = shard;
         Wiring wiring = now.wiring();
@@ -152,13 +149,11 @@ final class ShardReplay {
         /** Returns false at its end. */
         boolean fill() throws Missing {
             for (int lacking = 0; slices.isEmpty() && rest.position() != Page.END; ) {
-                if (bytesLeft <= 0) {
-                    throw new Missing();
-                }
+
                 Page page = now.fundsPage(partition, member, rest);
                 if (page.entries().stream().noneMatch(RequestSearch::isGap)) {
                     slices.addAll(page.entries());
-                    bytesLeft -= page.reached() - rest.position();
+
                     rest = rest.from(page.next());
                     progress.update("funds-" + partition + " at byte " + page.reached());
                     lacking = 0;

@@ -9,6 +9,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
@@ -40,9 +41,12 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
 
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
+        return fundsParts().stream().map(Part::end).toList();
+    }
+
+    List<Part> fundsParts() {
         return parts.stream()
-                .filter(part -> part.service().startsWith("funds-"))
-                .map(Part::end)
+                .filter(part -> ServiceNames.isFunds(part.service()))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
@@ -27,6 +29,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
+import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
@@ -45,6 +48,7 @@ public final class Restore {
     private final ClusterFolder saved;
     private final Folder root;
     private final Manifest manifest;
+    private final Map<String, Disk> archives;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
     private final long untilStamp;
@@ -59,6 +63,7 @@ public final class Restore {
      */
     public Restore(Path backup, Map<String, Disk> archives, long untilStamp) {
         this.backup = backup;
+        this.archives = archives;
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
         manifest = Manifest.read(backup, root);
@@ -185,8 +190,7 @@ public final class Restore {
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())
                 .withoutBackups()
-                .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList())
-                .withOrigins(funds.origins());
+                .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList());
         long stamp = Math.max(
                 reach.stamp(), logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
         // Requests that are kept from after this are matched only now.
@@ -201,7 +205,7 @@ public final class Restore {
                 last.withListing(last.listing().with(last.listing().standing().with(begun)));
         Venue cleared = new SetHalted(true)
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
-                .withPlacement(placement)
+                .withPlacement(placement.withOrigins(inherit(folder, funds.origins())))
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {
             leadership.configure(cleared);
@@ -213,6 +217,20 @@ public final class Restore {
                     .beginHistory(logs.getFirst().stamp(), partition, leadership -> leadership.configure(venue));
         }
         return venue;
+    }
+
+    /** Fills the new history's archive with what came before the backup's logs, and returns where each then starts. */
+    private List<Origin> inherit(ClusterFolder folder, List<Origin> origins) {
+        // An archive that is not to be replayed has that too.
+        EarlierRecord record =
+                new EarlierRecord(manifest, saved.file(), archives.isEmpty() ? ArchivePlace.notedIn(saved) : archives);
+        Disk archive = new ArchivePlace(folder).open();
+        try {
+            record.copyTo(archive);
+        } catch (UncheckedIOException e) {
+            throw new CommandException("the requests from before the backup cannot be copied: " + e.getMessage(), e);
+        }
+        return origins.stream().map(origin -> record.earliest(origin, archive)).toList();
     }
 
     /** So that the ledger shows where its history was taken up again, and by whom. */

@@ -87,6 +87,29 @@ class OrderRecordTest {
         }
     }
 
+    @Test
+    void aRestoredVenueKnowsTheOrdersFromBeforeItsBackupAndNoneThatItUndid() throws IOException {
+        String whenNew;
+        try (TestCluster old = start()) {
+            send(old, "1,new,900001,BTC-USD,buy,limit,gtc,1,1,", "1,cancel,900002,BTC-USD,,,,,,900001");
+            whenNew = history(old, 900001).output();
+            tradeUntilTrimmed(old);
+            old.succeed("backup", "--to=" + dir.resolve("backup"));
+            send(old, "1,new,900003,BTC-USD,buy,limit,ioc,1,1,");
+            old.succeed("down");
+        }
+        Invocation.in(dir.resolve("new"), "restore", "--from=" + dir.resolve("backup"), "--no-archive")
+                .output();
+        ClusterFolder.deleteTree(dir.resolve("k"));
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(dir.resolve("new")))) {
+            restored.succeed("up");
+            assertThat(history(restored, 900001).output()).isEqualTo(whenNew).contains(",done,cancelled,");
+            assertThat(history(restored, 900003).err()).contains("has no order 900003");
+            restored.succeed("audit");
+        }
+    }
+
     private TestCluster start(String... options) {
         Stream<String> small = Stream.of(
                 "--set=funds_segment_bytes=4096",
@@ -115,7 +138,10 @@ class OrderRecordTest {
                 .toList();
         while (copies.stream()
                 .anyMatch(copy -> cluster.logOf(copy.process, copy.service).start() <= copy.end)) {
-            cluster.trade(500);
+            // Once each log has new segments it only trickles, or a quick host could fill an archive that has a size.
+            boolean haveGrown = copies.stream()
+                    .allMatch(copy -> cluster.logOf(copy.process, copy.service).end() > copy.end + 3 * 4096);
+            cluster.trade(haveGrown ? 10 : 500);
         }
     }
 

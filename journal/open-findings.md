@@ -94,19 +94,8 @@ cursor expires within the grace, with kills and old disks among its faults. The 
 
 ## Two seeds of `sim --auctions --fix`
 
-Of 300 fresh ones at `0733a783`, these made no progress, and they still fail at `d36fabb4`. Neither showed a wrong answer. Both are explained and not fixed, and each has a case in `verify/known-issues`.
+Of 300 fresh ones at `0733a783`, these made no progress, and they still fail at `d36fabb4`. Neither showed a wrong answer. 
 
 **399651306626:** a session's requests stay unanswered [behind a growing queue](bugs/session-starves-behind-a-long-queue.md).
 
-**399651306665:** a funds member is not whole 20 s after it got empty disks. It was taken for stuck, and failed reads were blamed. Both guesses were wrong: it is refilling its own archive
-from another member, steadily, at 100 KB a second. `ArchiveMender` asks for one block at a time, and `Store.read` gives a sixteenth of the cache. That is 256 bytes with this seed's cache, and 256 KiB by default.
-The log grows by 90 KB a second meanwhile, and the drill empties the members in turn, so each has about twice as much to fetch as the one before:
-
-| Member | Log at its restart | Whole after |
-|---|---|---|
-| `funds-2-0` | 0.64 MB | 7 s |
-| `funds-2-1` | 1.26 MB | 13 s |
-| `funds-2-2` | 2.45 MB | 25 s, in a throwaway build that waited longer. The rest of that run passed its checks |
-
-The likely fix is to serve `READ_ARCHIVED` in blocks of `ArchiveReader.READ_BYTES` whatever the cache, which changes nothing at the defaults. It was not tried. It shifts every seed that mends an archive,
-and the simulator would then need another way to reach patches of several blocks. The rate of a refill on real machines has not been measured here.
+**399651306665** [is fixed](bugs/emptied-member-refills-its-archive-slowly.md).

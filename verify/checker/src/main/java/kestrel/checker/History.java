@@ -36,6 +36,9 @@ public interface History {
     /** Gives the next request that is recorded its options. Times are microseconds since the Unix epoch, or 0. */
     void nextHas(boolean once, SelfTrade selfTrade, long expiresAt, long validUntil);
 
+    /** After {@link #nextHas}, for a request marked once: it is a retry, which only asks for an earlier sending's answer. */
+    void nextIsRetry();
+
     /**
      * Gives the time of the records that follow. Deadlines are judged only where it is known, so call it only if the
      * venue's clocks are the same as this one, and then before every record.

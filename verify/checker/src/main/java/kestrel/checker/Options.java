@@ -16,9 +16,13 @@ final class Options {
     private static final int NAMED = 2;
     private static final int MISSED = 3;
 
+    // All that were sent, refused or not.
+    private static final int RETRIES = 4;
+    private static final int UNMARKED = 5;
+
     private final Pair pair;
     private final Workspace workspace;
-    private final Table once = new Table(MISSED + 1);
+    private final Table once = new Table(UNMARKED + 1);
 
     Options(Pair pair, Workspace workspace) {
         this.pair = pair;
@@ -28,6 +32,7 @@ final class Options {
     void sent(Request request) {
         if (request.once) {
             once.add(once.findOrAdd(request.account, request.id), COPIES, 1);
+            once.add(once.find(request.account, request.id), request.isRetry ? RETRIES : UNMARKED, 1);
             if (request.action.amends()) {
                 once.add(once.findOrAdd(request.account, request.target), NAMED, 1);
             }
@@ -56,6 +61,9 @@ final class Options {
 
     void accepted(Request request) {
         decided(request);
+        if (request.once && !has(request, UNMARKED)) {
+            violation(Promise.TAKEN_ONCE, request + " was accepted, though only retries of it were sent");
+        }
         if (request.validUntil != 0 && request.sentMicros > request.validUntil && request.action != Action.CANCEL) {
             violation(Promise.DEADLINES, request + " was accepted, though it was sent after its valid_until");
         }
@@ -70,7 +78,11 @@ final class Options {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as repeated, but had not come before");
         } else if (reason == Rejection.OVERTAKEN && !(request.once && has(request, NAMED))) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as overtaken, but nothing had named it");
-        } else if (reason == Rejection.STALE || reason == Rejection.INSUFFICIENT_FUNDS) {
+        } else if (reason == Rejection.NOT_RECEIVED && request.once && !has(request, RETRIES)) {
+            violation(Promise.JUSTIFIED_REJECTION, request + " was rejected as not received, but had no retry");
+        } else if (reason == Rejection.NOT_RECEIVED
+                || reason == Rejection.STALE
+                || reason == Rejection.INSUFFICIENT_FUNDS) {
             decided(request);
         }
         if (reason == Rejection.STALE && (request.validUntil == 0 || (micros != 0 && micros <= request.validUntil))) {

@@ -9,6 +9,7 @@ public enum Rejection {
     /** Below the pair's smallest value, or above its largest quantity. */
     SIZE,
     OVERTAKEN,
+    NOT_RECEIVED,
     AUCTION,
     OTHER
 }

@@ -19,6 +19,7 @@ final class Request {
     long target;
     long maxSpend;
     boolean once;
+    boolean isRetry;
     SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
     long expiresAt;
     long validUntil;

@@ -100,6 +100,23 @@ class ControlPromisesTest {
     }
 
     @Test
+    void aRetryNeverActsAndUsesUpItsId() {
+        String funded = "funded 1 1 1000\n";
+        String first = "options once CANCEL_TAKER 0 0\nlimit 1 1 0 SELL GTC 100 1\n";
+        String retry = first.replace("limit", "retry\nlimit");
+        String notReceived = "rejected 1 1 0 NOT_RECEIVED\n";
+        String rests = "accepted 1 1 0 0 100\nresting 1 1 0 1 SELL 100 1\n";
+        assertThat(Script.check(funded + retry + notReceived).examples()).isEmpty();
+        assertThat(Script.check(funded + retry + rests).examples().toString()).contains("only retries");
+        assertThat(Script.check(funded + first + notReceived).examples().toString())
+                .contains("had no retry");
+        assertThat(Script.check(funded + retry + notReceived + first + rests)
+                        .examples()
+                        .toString())
+                .contains("decided again");
+    }
+
+    @Test
     void anOrderMarkedOnceIsOvertakenIfAndOnlyIfItsCancelHasMissedIt() {
         String funded = "funded 1 1 1000\n";
         String once = "options once CANCEL_TAKER 0 0\n";

@@ -66,6 +66,7 @@ final class Script {
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
+            case "retry" -> history.nextIsRetry();
             case "options" -> history.nextHas(words[1].equals("once"), SelfTrade.valueOf(words[2]), n(3), n(4));
             case "clock" -> history.clockReads(n(1));
             case "time" -> history.venueTimeIs(n(1));

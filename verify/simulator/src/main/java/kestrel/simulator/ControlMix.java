@@ -41,11 +41,11 @@ final class ControlMix {
             return repeat(Dice.pick(random, marked));
         }
         Request request = mix.next();
-        request.with(options(request, wallMicros));
+        loseSome(request.with(options(request, wallMicros)));
         if (random.nextInt(40) == 0) {
             Request massCancel = new Request()
                     .massCancel(request.account, mix.nextId(), random.nextBoolean() ? request.pair : Request.ALL_PAIRS);
-            next.add(massCancel.with(options(massCancel, wallMicros)));
+            next.add(loseSome(massCancel.with(options(massCancel, wallMicros))));
         }
         return request;
     }
@@ -69,8 +69,15 @@ final class ControlMix {
         }
     }
 
+    /** Its first sending is lost, or so slow that it comes as a repeat. */
+    private Request loseSome(Request request) {
+        request.resent = request.options.once() && random.nextInt(10) == 0;
+        return request;
+    }
+
     private Request repeat(Request first) {
         Request copy = new Request().copyFrom(first);
+        copy.resent = random.nextBoolean();
         if (accepted.contains(first.clientOrderId) && first.action == Action.NEW && random.nextInt(4) == 0) {
             copy.quantity++;
         }

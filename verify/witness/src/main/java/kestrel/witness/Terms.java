@@ -123,6 +123,7 @@ public final class Terms {
             case DUPLICATE_ID -> Rejection.DUPLICATE_ID;
             case STALE -> Rejection.STALE;
             case REPEATED -> Rejection.REPEATED;
+            case NOT_RECEIVED -> Rejection.NOT_RECEIVED;
             case OVERTAKEN -> Rejection.OVERTAKEN;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> Rejection.SIZE;
             case PAIR_AUCTION -> Rejection.AUCTION;

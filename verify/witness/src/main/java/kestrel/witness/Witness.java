@@ -70,6 +70,9 @@ public final class Witness {
         if (!request.isPlain()) {
             RequestOptions options = request.options;
             history.nextHas(options.once(), Terms.of(options.selfTrade()), options.expiresAt(), options.validUntil());
+            if (request.isRetry()) {
+                history.nextIsRetry();
+            }
         }
         long account = request.account;
         long id = request.clientOrderId;

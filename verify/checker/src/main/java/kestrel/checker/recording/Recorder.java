@@ -94,6 +94,11 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void nextIsRetry() {
+        options[0] = -1;
+    }
+
+    @Override
     public void clockReads(long epochMicros) {
         clockMicros = epochMicros;
     }

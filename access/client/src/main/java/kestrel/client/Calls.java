@@ -213,6 +213,7 @@ final class Calls {
             case Reply.Decided decided -> answer(decided.callId(), reply);
             case Reply.Configured configured -> answer(configured.callId(), reply);
             case Reply.Progress progress -> answer(progress.callId(), reply);
+            case Reply.Pauses pauses -> answer(pauses.callId(), reply);
             case Reply.Places places -> answer(places.callId(), reply);
             case AccountReply.OrdersPart part -> onPart(part);
             case TapeReply tape -> answer(tape.callId(), reply);

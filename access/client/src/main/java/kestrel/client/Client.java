@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -216,6 +217,11 @@ public final class Client implements Agent {
     /** Visits the requests that {@link #outstanding} counts, other than those that the client is about to refuse. */
     public void forEachOutstanding(Consumer<Request> action) {
         attachments.forEach(attachment -> attachment.window.openSlots().forEach(slot -> action.accept(slot.request)));
+    }
+
+    /** By pair, when its breaker's pause ends, in microseconds since 1970. {@link #markets} has only the state that an operator set. */
+    public CompletableFuture<Map<Integer, Long>> pauses() {
+        return query(queries -> queries.pauses(gateway.lacksPartition()));
     }
 
     /** One account's balances, with every fill that any client has been told about. */

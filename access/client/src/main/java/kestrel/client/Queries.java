@@ -2,6 +2,10 @@ package kestrel.client;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -112,6 +116,12 @@ final class Queries {
                         page -> new Page<>(List.of(new AccountOrders(page.trueAt(), page.rows())), page.nextCursor()));
     }
 
+    CompletableFuture<Map<Integer, Long>> pauses(boolean toAny) {
+        return fromLeader(toAny, partition -> calls.make(partition, Call.ReadPauses::new, Reply.Pauses.class))
+                .thenApply(pauses -> pauses.rows().stream()
+                        .collect(Collectors.toUnmodifiableMap(Reply.Pauses.Pause::pair, Reply.Pauses.Pause::endsAtMicros)));
+    }
+
     CompletableFuture<Reply.Progress> progress() {
         CompletableFuture<Reply.Progress> all = calls.make(0, Call.ReadProgress::new, Reply.Progress.class);
         for (int partition = 1; partition < partitions(); partition++) {
@@ -164,10 +174,14 @@ final class Queries {
 
     /** To the first partition's leader, or to any. An operator's change is done only once all have it. */
     CompletableFuture<Void> roundTrip(boolean toAny) {
-        return CompletableFuture.anyOf(IntStream.range(0, toAny ? partitions() : 1)
-                        .mapToObj(this::roundTripTo)
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenAccept(_ -> {});
+        return fromLeader(toAny, this::roundTripTo);
+    }
+
+    private <V extends @Nullable Object> CompletableFuture<V> fromLeader(boolean any, IntFunction<CompletableFuture<V>> ask) {
+        return IntStream.range(0, any ? partitions() : 1)
+                .mapToObj(ask)
+                .reduce((one, other) -> one.applyToEither(other, first -> first))
+                .orElseThrow();
     }
 
     /** By a question that waits for nothing. Being told no is an answer too. */

@@ -119,6 +119,9 @@ final class OrderEntry {
                     || ticket.type.equals(FIX44MsgTypes.OrderMassStatusRequest)) {
                 statusRequests.ask(message, ticket, () -> finish(ticket, true));
                 undecided.add(ticket);
+            } else if (SecurityRequests.answers(ticket)) {
+                venue.securities.ask(message, ticket, () -> finish(ticket, true));
+                undecided.add(ticket);
             } else if (ticket.type.length() == 1 && "DFGq".contains(ticket.type)) {
                 onOrder(message, ticket);
             } else {

@@ -3,12 +3,10 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityTradingStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
-import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
@@ -19,8 +17,8 @@ final class StatusMessages {
     static final String GAP_CLOSED = "gap_closed";
     static final String CURSOR_EXPIRED = "cursor_expired";
 
-    /** By pair, the end of each breaker's pause that the session has been told of. A pair's terms do not show it. */
-    private final Map<Integer, Long> pauseEndsMicros = new HashMap<>();
+    /** The pairs whose books this connection has been told are collecting orders. */
+    private final BitSet collecting = new BitSet();
 
     static PlainMessage news(String headline, String text) {
         return withText(new PlainMessage(FIX44MsgTypes.News), headline, text);
@@ -41,39 +39,47 @@ final class StatusMessages {
         };
     }
 
-    private PlainMessage securityStatus(Notice.PairChanged changed) {
-        Pair pair = changed.pair();
-        boolean paused = changed.change() != Notice.Change.STATE
-                && changed.timeMicros() < pauseEndsMicros.getOrDefault(pair.id(), 0L);
-        PairState state = paused ? Phase.BREAKER.shown(pair.state()) : pair.state();
-        int status = switch (state) {
-            case OPEN ->
-                changed.change() == Notice.Change.STATE
-                        ? SecurityTradingStatusValues.Resume
-                        : SecurityTradingStatusValues.ReadyToTrade;
+    static int statusOf(PairState state) {
+        return switch (state) {
+            case OPEN -> SecurityTradingStatusValues.ReadyToTrade;
             case POST_ONLY, AUCTION -> SecurityTradingStatusValues.PreOpen;
             case CANCEL_ONLY, HALTED -> SecurityTradingStatusValues.TradingHalt;
             case OTHER -> SecurityTradingStatusValues.UnknownOrInvalid;
         };
-        return new PlainMessage(FIX44MsgTypes.SecurityStatus)
+    }
+
+    private PlainMessage securityStatus(Notice.PairChanged changed) {
+        Pair pair = changed.pair();
+        PlainMessage message = new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())
-                .put(FIX44Tags.UnsolicitedIndicator, 'Y')
-                .put(FIX44Tags.SecurityTradingStatus, (long) status)
-                .putTime(FIX44Tags.TransactTime, changed.timeMicros())
+                .put(FIX44Tags.UnsolicitedIndicator, 'Y');
+        String text = Words.of(changed.change());
+        if (!mayBePaused(changed)) {
+            boolean reopened = changed.change() == Notice.Change.STATE && pair.state() == PairState.OPEN;
+            message.put(FIX44Tags.SecurityTradingStatus, (long)
+                    (reopened ? SecurityTradingStatusValues.Resume : statusOf(pair.state())));
+            text += " state=" + Words.of(pair.state());
+        }
+        return message.putTime(FIX44Tags.TransactTime, changed.timeMicros())
                 .put(
                         FIX44Tags.Text,
-                        Words.of(changed.change()) + " state=" + Words.of(state)
-                                + " maker_fee_bps=" + pair.makerFeeBps()
-                                + " taker_fee_bps=" + pair.takerFeeBps());
+                        text + " maker_fee_bps=" + pair.makerFeeBps() + " taker_fee_bps=" + pair.takerFeeBps());
+    }
+
+    /** A pair's terms do not show a pause. Where there may be one, only its shard's notices say whether it trades. */
+    private boolean mayBePaused(Notice.PairChanged changed) {
+        Pair pair = changed.pair();
+        boolean keepsItsPhase = changed.change() == Notice.Change.FEES || changed.change() == Notice.Change.TERMS;
+        return (pair.state() == PairState.OPEN || pair.state() == PairState.POST_ONLY)
+                && pair.protection().breaker().isOn()
+                && (keepsItsPhase || collecting.get(pair.id()));
     }
 
     private PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
         PhaseChange change = changed.change();
         int pair = change.pair();
-        if (change.kind() == PhaseChange.Kind.BREAKER) {
-            pauseEndsMicros.put(pair, change.endsAtMicros());
-        } else if (change.kind() != PhaseChange.Kind.REFERENCE) {
-            pauseEndsMicros.remove(pair);
+        if (change.kind() != PhaseChange.Kind.REFERENCE) {
+            collecting.set(pair, change.kind() != PhaseChange.Kind.UNCROSS);
         }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;

@@ -41,6 +41,7 @@ final class VenueSession implements ReportListener {
     final Rejects rejects;
     final WriteAhead writeAhead;
     final FenceQuestions fenceQuestions;
+    final SecurityRequests securities;
     private final StatusMessages statuses = new StatusMessages();
     private final SessionContext context;
     private final DoorThread thread;
@@ -81,6 +82,7 @@ final class VenueSession implements ReportListener {
         rejects = new Rejects(context, store, new Inquiries(this));
         executions = new Executions(store, rejects, reversals, logon.isDropCopy());
         statusRequests = new StatusRequests(this, logon, store, rejects, context);
+        securities = new SecurityRequests(this, store, rejects);
         repair = new GapRepair(this, context, logon, store);
         entry = new OrderEntry(this, context, logon, store, rejects, statusRequests, clock);
         writeAhead = entry.writeAhead;
@@ -241,6 +243,7 @@ final class VenueSession implements ReportListener {
 
     @Override
     public void onNotice(Notice notice) {
+        securities.onNotice(notice);
         store.send(statuses.of(notice, client().markets()));
     }
 

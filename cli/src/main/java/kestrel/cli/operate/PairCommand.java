@@ -280,7 +280,7 @@ public final class PairCommand {
         @Override
         void run(BlockingClient client) {
             Listing listing = client.markets().listing();
-            Map<String, Long> pauses = pauses();
+            Map<Integer, Long> pauses = client.pauses();
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER)) {
                 for (Pair pair : listing.pairs()) {
                     out.text(pair.name())
@@ -288,7 +288,7 @@ public final class PairCommand {
                             .text(listing.assets().get(pair.quote()).name());
                     out.decimal(listing.tickSize(pair)).decimal(listing.lotSize(pair));
                     out.number(pair.makerFeeBps()).number(pair.takerFeeBps()).number(pair.marketBandBps());
-                    long pausedUntil = pauses.getOrDefault(pair.name(), 0L);
+                    long pausedUntil = pauses.getOrDefault(pair.id(), 0L);
                     PairState state = pausedUntil == 0 ? pair.state() : Phase.BREAKER.shown(pair.state());
                     out.text(Words.of(state)).number(pair.shard());
                     out.number(pair.protection().collarBps())
@@ -298,18 +298,6 @@ public final class PairCommand {
                     out.number(breaker.bps()).number(breaker.windowMillis()).number(breaker.pauseMillis());
                     (pausedUntil == 0 ? out.empty() : out.number(pausedUntil)).endRow();
                 }
-            }
-        }
-
-        private Map<String, Long> pauses() {
-            ClusterFolder folder = dir.open();
-            if (!Files.exists(folder.credentialFile("cluster"))) {
-                System.err.println("breakers' pauses are not shown, since " + folder.credentialFile("cluster")
-                        + " is missing; /v1/depth has them");
-                return Map.of();
-            }
-            try (Cluster cluster = new Cluster(folder)) {
-                return cluster.auctions(folder.names());
             }
         }
     }

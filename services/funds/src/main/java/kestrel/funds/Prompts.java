@@ -49,7 +49,10 @@ public final class Prompts {
             boolean named = operation instanceof SetPairState set && set.pair() == pair.id();
             boolean moved = pair.id() >= before.pairs().size()
                     || before.pairs().get(pair.id()).state() != pair.state();
-            if ((named || moved) && (isInAuction(pair) || !isAnswered(pair))) {
+            if (lostItsBreaker(pair, before)) {
+                // A trip may be on its way, so the phase that funds knows does not decide this.
+                send(new Prompt(pair.id(), true, 0));
+            } else if ((named || moved) && (isInAuction(pair) || !isAnswered(pair))) {
                 send(new Prompt(pair.id(), named, 0));
             }
         }
@@ -79,6 +82,12 @@ public final class Prompts {
             }
             watched.set(id, isInAuction(pair));
         }
+    }
+
+    private static boolean lostItsBreaker(Pair pair, Listing before) {
+        return pair.id() < before.pairs().size()
+                && before.pairs().get(pair.id()).protection().breaker().isOn()
+                && !pair.protection().breaker().isOn();
     }
 
     private boolean isInAuction(Pair pair) {

@@ -88,6 +88,15 @@ public final class Support {
                     FIX44Tags.Symbol,
                     FIX44Tags.Side);
 
+    private static final Support SECURITIES = new Support()
+            .acts(
+                    FIX44Tags.SecurityReqID,
+                    FIX44Tags.SecurityListRequestType,
+                    FIX44Tags.SecurityStatusReqID,
+                    FIX44Tags.Symbol)
+            // Every session gets the updates, and cannot turn them off.
+            .only(FIX44Tags.SubscriptionRequestType, "0", "1");
+
     private final BitSet anyValue = new BitSet();
     private final Map<Integer, List<String>> someValues = new HashMap<>();
 
@@ -148,6 +157,7 @@ public final class Support {
                     throw new InvalidField(FIX44Tags.Symbol, Fault.VALUE);
                 }
             }
+            case FIX44MsgTypes.SecurityListRequest, FIX44MsgTypes.SecurityStatusRequest -> SECURITIES.checkAll(message);
             default -> {
                 if (message.typeText().equals(FIX44MsgTypes.OrderMassStatusRequest)) {
                     MASS_STATUS.checkAll(message);

@@ -25,6 +25,7 @@ public sealed interface Call
                 Call.SessionTransfers,
                 Call.ReadProgress,
                 Call.ReadPlaces,
+                Call.ReadPauses,
                 Call.Operate,
                 Call.ReadVenue,
                 AccountCall,
@@ -48,6 +49,7 @@ public sealed interface Call
             case SessionTransfers.TYPE -> SessionTransfers.read(in);
             case ReadProgress.TYPE -> new ReadProgress(in.varint());
             case ReadPlaces.TYPE -> new ReadPlaces(in.varint());
+            case ReadPauses.TYPE -> new ReadPauses(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             case AccountCall.ReadFate.TYPE -> AccountCall.ReadFate.read(in);
@@ -108,6 +110,16 @@ public sealed interface Call
     /** Waits for no shard, so it also serves as a round trip to a true leader. Answered by {@link Reply.Places}. */
     record ReadPlaces(long callId) implements Call {
         static final int TYPE = 33;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId);
+        }
+    }
+
+    /** For any partition. Answered by {@link Reply.Pauses}. */
+    record ReadPauses(long callId) implements Call {
+        static final int TYPE = 70;
 
         @Override
         public void write(Encoder out) {

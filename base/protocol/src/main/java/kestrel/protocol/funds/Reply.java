@@ -19,6 +19,7 @@ public sealed interface Reply
                 Reply.Transferred,
                 Reply.Progress,
                 Reply.Places,
+                Reply.Pauses,
                 Reply.Decided,
                 Reply.Configured,
                 AccountReply,
@@ -44,6 +45,7 @@ public sealed interface Reply
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag(), in.varint());
             case Places.TYPE ->
                 new Places(in.varint(), in.varint(), ReportCursor.read(in).withStampsFrom(in));
+            case Pauses.TYPE -> new Pauses(in.varint(), in.list(row -> new Pauses.Pause(row.count(), row.varint())));
             case Decided.TYPE -> new Decided(in.varint(), in.varint(), in.text());
             case Configured.TYPE -> new Configured(in.varint(), Venue.read(in));
             case AccountReply.FateOf.TYPE -> new AccountReply.FateOf(in.varint(), Fate.read(in));
@@ -95,6 +97,18 @@ public sealed interface Reply
         public void write(Encoder out) {
             out.u8(TYPE).i64(session).varint(epoch).code(status);
             out.varint(shortSession).varint(highestNumber);
+        }
+    }
+
+    /** The pairs that a breaker has paused. A pause runs on through a halt. */
+    record Pauses(long callId, List<Pause> rows) implements Reply {
+        static final int TYPE = 70;
+
+        public record Pause(int pair, long endsAtMicros) {}
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).list(rows, (row, to) -> to.varint(row.pair).varint(row.endsAtMicros));
         }
     }
 

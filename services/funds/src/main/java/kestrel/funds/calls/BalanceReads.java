@@ -78,6 +78,10 @@ public final class BalanceReads {
                 caller, call.callId(), barriers.current().waitForAll(), new SettlementWait(call.callId(), stampFloor));
     }
 
+    public void readPauses(Caller caller, long callId) {
+        queues.start(caller, callId, null, new PauseRead(state, barriers.current().waitForAll(), callId));
+    }
+
     /** A client that has not heard of a new partition would miss its accounts. */
     private void startPage(Caller caller, long callId, int cursor, TablePage page) {
         queues.startLong(

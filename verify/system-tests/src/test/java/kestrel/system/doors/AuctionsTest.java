@@ -46,7 +46,9 @@ import org.junit.jupiter.api.Timeout;
 import quickfix.ApplicationAdapter;
 import quickfix.DefaultMessageFactory;
 import quickfix.MemoryStoreFactory;
+import quickfix.Group;
 import quickfix.Message;
+import java.util.stream.Stream;
 import quickfix.SLF4JLogFactory;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -129,12 +131,70 @@ class AuctionsTest {
             JsonNode paused = Jsons.parse(Jsons.quote("{'state':'auction','auction':{'phase':'breaker','price':'5'}}"));
             TestVenue.await(
                     () -> Jsons.has(web.get("/v1/depth?pair=" + pair.name()).body(), paused));
-            guard(pair, A_DAY - 1);
-            assertThat(field(expect(heard, "35=f|326=21"), 58)).startsWith("terms state=auction");
 
             venue.operator().operate(new SetPairState(pair.id(), PairState.OPEN));
             expect(heard, "35=f|326=3|58=uncross pair_seq=6 price=5 volume=0.001");
             expect(heard, "150=F|11=low|39=2|44=4|31=5|6=5|851=2|12=0|625=auction");
+        } finally {
+            initiator.stop(true);
+        }
+    }
+
+    @Test
+    void aFixSessionThatBeginsInAPauseIsNotToldThatThePairIsOpen() throws Exception {
+        Pair pair = venue.newPair();
+        long buyer = venue.newAccount();
+        long seller = venue.newAccount();
+        guard(pair, A_DAY);
+        send(order(buyer, pair, Side.BUY, 1000), order(buyer, pair, Side.BUY, 500));
+        send(order(seller, pair, Side.SELL, 500), order(seller, pair, Side.SELL, 500));
+        BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
+        SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, seller), heard);
+        try {
+            guard(pair, A_DAY - 1);
+            Message news = expect(heard, "35=f|55=" + pair.name());
+            assertThat(news.isSetField(326)).isFalse();
+            assertThat(field(news, 58)).startsWith("terms maker_fee_bps=");
+            QuickFix.send(TRADING, "35=e|324=paused|263=0|55=" + pair.name());
+            assertThat(field(expect(heard, "35=f|324=paused|326=21"), 58))
+                    .startsWith("state=auction")
+                    .contains("paused_until_us=");
+
+            venue.operator().operate(new SetProtection(pair.id(), Protection.NONE));
+            expect(heard, "35=f|326=3");
+            QuickFix.send(TRADING, "35=e|324=open|263=1|55=" + pair.name());
+            assertThat(field(expect(heard, "35=f|324=open|326=17"), 58)).doesNotContain("paused");
+        } finally {
+            initiator.stop(true);
+        }
+    }
+
+    @Test
+    void aStockFixEngineListsThePairsWithTheirTerms() throws Exception {
+        List<String> added = Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
+        BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
+        SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
+        try {
+            QuickFix.send(TRADING, "35=x|320=all|559=4");
+            List<String> listed = new ArrayList<>();
+            Message part;
+            do {
+                part = expect(heard, "35=y|320=all|560=0");
+                for (Group pair : part.getGroups(146)) {
+                    listed.add(pair.getString(55));
+                }
+            } while (!part.getBoolean(893));
+            assertThat(listed).hasSize(part.getInt(393)).doesNotHaveDuplicates().containsAll(added);
+
+            QuickFix.send(TRADING, "35=x|320=one|559=0|55=" + added.getLast());
+            Group only = expect(heard, "35=y|320=one|393=1").getGroups(146).getFirst();
+            assertThat(only.getString(561)).isEqualTo("0.001");
+            assertThat(only.getString(58)).startsWith("state=open").contains("tick_size=0.01 lot_size=0.001");
+
+            QuickFix.send(TRADING, "35=x|320=none|559=0|55=NO-PAIR");
+            expect(heard, "35=y|320=none|560=2");
+            QuickFix.send(TRADING, "35=e|324=none|263=0|55=NO-PAIR");
+            expect(heard, "35=j|379=none|380=2");
         } finally {
             initiator.stop(true);
         }

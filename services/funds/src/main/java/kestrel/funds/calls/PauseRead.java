@@ -1,0 +1,22 @@
+package kestrel.funds.calls;
+
+import kestrel.funds.Barriers;
+import kestrel.funds.FundsState;
+import kestrel.protocol.funds.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the breakers' pauses, once funds has every result that a client could have had. A shard that is down holds nothing up. */
+record PauseRead(FundsState state, Barriers.Wait results, long callId) implements ReadQueues.Answer {
+    @Override
+    public @Nullable Reply get() {
+        if (!results.isOver() && !results.isOnDeadShard()) {
+            return null;
+        }
+        return new Reply.Pauses(
+                callId,
+                state.listing().pairs().stream()
+                        .map(pair -> new Reply.Pauses.Pause(pair.id(), state.phases.pauseEndMicros(pair.id())))
+                        .filter(pause -> pause.endsAtMicros() != 0)
+                        .toList());
+    }
+}

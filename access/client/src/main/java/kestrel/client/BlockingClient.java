@@ -5,6 +5,7 @@ import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -164,6 +165,10 @@ public final class BlockingClient implements AutoCloseable {
     /** {@code rows} runs on the client's thread. */
     public void listOrders(Consumer<OpenOrder> rows) {
         await(client -> client.listOrders(rows));
+    }
+
+    public Map<Integer, Long> pauses() {
+        return await(Client::pauses);
     }
 
     public Reply.Progress progress() {

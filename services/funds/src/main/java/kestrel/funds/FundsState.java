@@ -80,7 +80,7 @@ public final class FundsState {
     public final Freezes freezes;
     public final Reopening reopening;
     public final Restrictions restrictions;
-    final PairPhases phases;
+    public final PairPhases phases;
     final OrderNotes notes;
     final PartFills partFills;
     public final Receipts receipts;

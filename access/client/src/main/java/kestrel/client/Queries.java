@@ -2,16 +2,15 @@ package kestrel.client;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Listing;
@@ -29,6 +28,7 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
+import org.jspecify.annotations.Nullable;
 
 /** Reads that span pages or partitions. */
 final class Queries {
@@ -119,7 +119,8 @@ final class Queries {
     CompletableFuture<Map<Integer, Long>> pauses(boolean toAny) {
         return fromLeader(toAny, partition -> calls.make(partition, Call.ReadPauses::new, Reply.Pauses.class))
                 .thenApply(pauses -> pauses.rows().stream()
-                        .collect(Collectors.toUnmodifiableMap(Reply.Pauses.Pause::pair, Reply.Pauses.Pause::endsAtMicros)));
+                        .collect(Collectors.toUnmodifiableMap(
+                                Reply.Pauses.Pause::pair, Reply.Pauses.Pause::endsAtMicros)));
     }
 
     CompletableFuture<Reply.Progress> progress() {
@@ -177,7 +178,8 @@ final class Queries {
         return fromLeader(toAny, this::roundTripTo);
     }
 
-    private <V extends @Nullable Object> CompletableFuture<V> fromLeader(boolean any, IntFunction<CompletableFuture<V>> ask) {
+    private <V extends @Nullable Object> CompletableFuture<V> fromLeader(
+            boolean any, IntFunction<CompletableFuture<V>> ask) {
         return IntStream.range(0, any ? partitions() : 1)
                 .mapToObj(ask)
                 .reduce((one, other) -> one.applyToEither(other, first -> first))

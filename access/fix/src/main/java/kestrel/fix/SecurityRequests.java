@@ -74,7 +74,9 @@ final class SecurityRequests {
         if (waitingPairs >= MAX_WAITING_PAIRS) {
             throw new Denied(Reason.RESULTS_PENDING);
         }
-        waitingPairs += ticket.symbol.isEmpty() ? venue.client().markets().listing().pairs().size() : 1;
+        waitingPairs += ticket.symbol.isEmpty()
+                ? venue.client().markets().listing().pairs().size()
+                : 1;
         waiting.add(new Question(ticket, done));
         readIfWanted();
     }
@@ -97,18 +99,19 @@ final class SecurityRequests {
         toldMeanwhile.clear();
         reading = true;
         Client client = venue.client();
-        venue.then(venue.within(PATIENCE, client.latestMarkets().thenCombine(client.pauses(), (_, all) -> all)), read -> {
-            for (Question question : questions) {
-                if (read.value() == null) {
-                    rejects.deny(question.ticket, requireNonNull(read.denial()));
-                } else {
-                    answer(question.ticket, client.markets(), read.value());
-                }
-                question.done.run();
-            }
-            reading = false;
-            readIfWanted();
-        });
+        venue.then(
+                venue.within(PATIENCE, client.latestMarkets().thenCombine(client.pauses(), (_, all) -> all)), read -> {
+                    for (Question question : questions) {
+                        if (read.value() == null) {
+                            rejects.deny(question.ticket, requireNonNull(read.denial()));
+                        } else {
+                            answer(question.ticket, client.markets(), read.value());
+                        }
+                        question.done.run();
+                    }
+                    reading = false;
+                    readIfWanted();
+                });
     }
 
     private void answer(Ticket ticket, Markets markets, Map<Integer, Long> pauses) {
@@ -143,7 +146,9 @@ final class SecurityRequests {
             for (Pair pair : pairs.subList(first, end)) {
                 String lot = listing.lotSize(pair).toPlainString();
                 part.put(FIX44Tags.Symbol, pair.name())
-                        .put(FIX44Tags.Currency, listing.assets().get(pair.base()).name())
+                        .put(
+                                FIX44Tags.Currency,
+                                listing.assets().get(pair.base()).name())
                         .put(FIX44Tags.RoundLot, lot)
                         .put(FIX44Tags.MinTradeVol, lot)
                         .put(FIX44Tags.Text, termsOf(pair, listing, pauses));

@@ -3,15 +3,12 @@ package kestrel.cli.operate;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.util.Map;
 import kestrel.cli.input.PairTerms;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.Amount;
 import kestrel.client.BlockingClient;
-import kestrel.cluster.Cluster;
-import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;

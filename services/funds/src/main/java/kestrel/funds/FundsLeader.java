@@ -176,7 +176,8 @@ final class FundsLeader implements Leadership {
                             callId,
                             () -> outbox.reply(
                                     caller, new Reply.Places(callId, context.stampFloor(), barriers.places())));
-                case Call.ReadPauses(long callId) -> limited(caller, envelope, callId, () -> reads.readPauses(caller, callId));
+                case Call.ReadPauses(long callId) ->
+                    limited(caller, envelope, callId, () -> reads.readPauses(caller, callId));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call ->
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.operate(caller, envelope, call));

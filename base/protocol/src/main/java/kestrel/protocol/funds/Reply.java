@@ -108,7 +108,9 @@ public sealed interface Reply
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).list(rows, (row, to) -> to.varint(row.pair).varint(row.endsAtMicros));
+            out.u8(TYPE)
+                    .varint(callId)
+                    .list(rows, (row, to) -> to.varint(row.pair).varint(row.endsAtMicros));
         }
     }
 

@@ -79,7 +79,8 @@ public final class BalanceReads {
     }
 
     public void readPauses(Caller caller, long callId) {
-        queues.start(caller, callId, null, new PauseRead(state, barriers.current().waitForAll(), callId));
+        queues.start(
+                caller, callId, null, new PauseRead(state, barriers.current().waitForAll(), callId));
     }
 
     /** A client that has not heard of a new partition would miss its accounts. */

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.audit.Audit;
 import kestrel.audit.Ledger;
 import kestrel.client.BlockingClient;
@@ -45,10 +46,9 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import quickfix.ApplicationAdapter;
 import quickfix.DefaultMessageFactory;
-import quickfix.MemoryStoreFactory;
 import quickfix.Group;
+import quickfix.MemoryStoreFactory;
 import quickfix.Message;
-import java.util.stream.Stream;
 import quickfix.SLF4JLogFactory;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -171,7 +171,8 @@ class AuctionsTest {
 
     @Test
     void aStockFixEngineListsThePairsWithTheirTerms() throws Exception {
-        List<String> added = Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
+        List<String> added =
+                Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
         BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
         SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
         try {

@@ -41,13 +41,15 @@ final class Reports implements Agent {
     private final Map<String, FanOut> fanOuts = new HashMap<>();
     private final EntryRouter router;
     private final Interest interest;
+    private final CrowdClock crowdClock;
     private final Gaps gaps;
     private final Starts starts;
     final Horizon horizon;
     private boolean untidy;
     private long tidyNanos;
 
-    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe, long catchUpBytes) {
+    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe, long catchUpBytes, CrowdClock crowdClock) {
+this.crowdClock = crowdClock;
         interest = new Interest(backend);
         router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;
@@ -135,10 +137,10 @@ final class Reports implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        router.nowNanos = nowNanos;
+        router.nowNanos = crowdClock.at(nowNanos);
         long due = IDLE;
         if (!router.crowded.isEmpty()) {
-            router.crowded.removeIf(key -> !giveTurns(key, nowNanos));
+            router.crowded.removeIf(key -> !giveTurns(key, router.nowNanos));
         }
         for (ShardFeeds shard : shards) {
             due = Math.min(due, shard.step(nowNanos));

@@ -1,5 +1,6 @@
 package kestrel.gateway;
 
+import java.util.function.DoubleSupplier;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +31,7 @@ final class Services implements Agent {
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
-    Services(Backend backend, Venue venue, Lease lease, MemoryBudget memory) {
+    Services(Backend backend, Venue venue, Lease lease, MemoryBudget memory, DoubleSupplier starvedShare) {
         this.backend = backend;
         this.lease = lease;
         this.venue = venue;
@@ -40,7 +41,7 @@ final class Services implements Agent {
                 venue.listing().shards(),
                 stopwatch,
                 new Probe(backend, forwarder, () -> reachedPartition(0)),
-                memory.catchUpBytes());
+                memory.catchUpBytes(), new CrowdClock(starvedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new Reach(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(

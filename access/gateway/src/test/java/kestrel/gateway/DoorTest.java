@@ -308,6 +308,20 @@ class DoorTest {
     }
 
     @Test
+    void aGatewayThatWaitsForItsCoreWakesSurplusConnectionsMoreSlowly() {
+        Rig crowded = new Rig();
+        List<Rig.User> onlookers = Stream.generate(() -> crowded.connect(Rig.optionsFor(0)))
+                .limit(400)
+                .toList();
+        crowded.gatewayHost(0).starve(0.8);
+
+        crowded.venue.match(buy(1, 1, 0));
+        crowded.run(100);
+        assertThat(onlookers).filteredOn(user -> !user.reports.isEmpty()).hasSizeBetween(FanOut.FREE_COPIES, 250);
+        crowded.await(() -> onlookers.stream().allMatch(user -> !user.reports.isEmpty()));
+    }
+
+    @Test
     void aDoorsCopiesCostTheirKeyMore() {
         assertThat(servedAtOnce(1)).isEqualTo(40);
         assertThat(servedAtOnce(250)).isLessThan(40);

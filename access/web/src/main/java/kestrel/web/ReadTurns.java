@@ -17,6 +17,11 @@ final class ReadTurns {
 
     static final int LISTS_OF_ANY_SOCKET = 2;
 
+    /** Each is a dozen objects, which a collection copies while the whole gateway stands still. */
+    static final int WAITING_READS = 2048;
+
+    static final int WAITING_OF_ANY_SOCKET = 4;
+
     record Question(String keyId, Operation operation, long account, String pair, long clientOrderId) {
         static Question of(String keyId, Operation operation, Fields fields) {
             return new Question(
@@ -46,7 +51,17 @@ final class ReadTurns {
 
     private final Map<Question, Askers> questions = new HashMap<>();
     private final Map<Places, Integer> listsOfKeys = new HashMap<>();
+    private final Map<String, Integer> waitingOfKeys = new HashMap<>();
     private boolean isTurn;
+
+    /** Whether a socket may keep so many reads that have not started. The key's count includes them. */
+    boolean mayWait(String keyId, int ofSocket) {
+        return ofSocket <= WAITING_OF_ANY_SOCKET || waitingOfKeys.getOrDefault(keyId, 0) <= WAITING_READS;
+    }
+
+    void countWaiting(String keyId, int more) {
+        count(waitingOfKeys, keyId, more);
+    }
 
     /** Whether a socket with so many lists under way in the partition may start one more. It never depends on another socket for its first few. */
     boolean hasPlaceForList(String keyId, int partition, int ofSocket) {
@@ -55,8 +70,11 @@ final class ReadTurns {
     }
 
     void countLists(String keyId, int partition, int more) {
-        listsOfKeys.merge(
-                new Places(keyId, partition), more, (before, change) -> before + change == 0 ? null : before + change);
+        count(listsOfKeys, new Places(keyId, partition), more);
+    }
+
+    private static <K> void count(Map<K, Integer> counts, K key, int more) {
+        counts.merge(key, more, (before, change) -> before + change == 0 ? null : before + change);
     }
 
     /** After a false, the reader is told of its turn. */

@@ -80,9 +80,13 @@ final class StreamCalls {
         if (operation.readsAccount()) {
             Line line = lines.computeIfAbsent(ReadTurns.Question.of(keyId, operation, fields), Line::new);
             fieldBytes += fields.heldBytes();
-            unstarted++;
+            countUnstarted(1);
             line.reads.add(new Read(fields, shift.nanos()));
             line.start();
+            if (!line.reads.isEmpty() && !shift.readTurns.mayWait(keyId, unstarted)) {
+                fieldBytes -= line.take(line.reads.removeLast()).heldBytes();
+                throw HttpError.of(Reason.OVERLOADED, "the key has too many reads waiting");
+            }
             return true;
         }
         long answerBytes = Calls.answerBytes(operation, fields);
@@ -139,6 +143,11 @@ final class StreamCalls {
             Reply unwritten = replies.removeFirst();
             shift.loop.atEndOfTurn(() -> end(unwritten));
         }
+    }
+
+    private void countUnstarted(int more) {
+        unstarted += more;
+        shift.readTurns.countWaiting(keyId, more);
     }
 
     private boolean hasPlaceForList(int partition) {
@@ -209,7 +218,7 @@ final class StreamCalls {
                     && socket.isWritable()
                     && (!isList || hasPlaceForList(partition))
                     && shift.readTurns.tryStart(question, this)) {
-                Fields fields = take();
+                Fields fields = take(reads.removeFirst());
                 AnswerShare share = new AnswerShare(shift.memory, keyId);
                 if (isList) {
                     countLists(partition, 1);
@@ -225,7 +234,7 @@ final class StreamCalls {
 
         void refuseOld() {
             while (!reads.isEmpty() && shift.nanos() - reads.getFirst().sinceNanos > Limits.ANSWER_NANOS) {
-                Fields fields = take();
+                Fields fields = take(reads.removeFirst());
                 fieldBytes -= fields.heldBytes();
                 var _ = owner.fail(
                         fields,
@@ -236,18 +245,19 @@ final class StreamCalls {
         }
 
         void leave() {
+            countUnstarted(-reads.size());
             reads.clear();
             lines.remove(question);
             shift.readTurns.forget(question, this);
         }
 
-        private Fields take() {
-            Fields fields = reads.removeFirst().fields;
-            unstarted--;
+        /** For one that has just been removed from the line. */
+        Fields take(Read read) {
+            countUnstarted(-1);
             if (reads.isEmpty()) {
                 leave();
             }
-            return fields;
+            return read.fields;
         }
     }
 }

@@ -34,6 +34,18 @@ class ReadTurnsTest {
     }
 
     @Test
+    void waitingReadsAreBoundedForTheKeyButEverySocketHasAFew() {
+        int many = ReadTurns.WAITING_OF_ANY_SOCKET + 1;
+        turns.countWaiting("busy", ReadTurns.WAITING_READS + 1);
+        assertThat(turns.mayWait("busy", many)).isFalse();
+        assertThat(turns.mayWait("busy", many - 1)).isTrue();
+        assertThat(turns.mayWait("other", many)).isTrue();
+
+        turns.countWaiting("busy", -1);
+        assertThat(turns.mayWait("busy", many)).isTrue();
+    }
+
+    @Test
     void listsOfManyAccountsAreBoundedForTheKeyButEverySocketHasAFew() {
         turns.countLists("busy", 0, Limits.OPEN_CALLS);
         assertThat(turns.hasPlaceForList("busy", 0, ReadTurns.LISTS_OF_ANY_SOCKET))

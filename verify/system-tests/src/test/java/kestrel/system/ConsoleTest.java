@@ -289,6 +289,19 @@ class ConsoleTest {
     }
 
     @Test
+    void theVerdictIsRedIfAnAssetIsOffByOneUnit() {
+        assertThat(browser.run("""
+                const {verdict} = await import('/console/health.js');
+                const live = {twins: [{state: 'live'}]};
+                return verdict({
+                  processes: [{name: 'matching-0', state: 'live', uptime_ms: 1}],
+                  shards: [live], settlement: live, transfers: live, pairs: [{shard: 0, state: 'open'}],
+                  assets: [{held: '5', net_deposits: '5'}, {held: '92233720368.54775806', net_deposits: '92233720368.54775807'}],
+                }).join();
+                """)).isEqualTo("bad,The assets do not add up");
+    }
+
+    @Test
     void ratesAndPercentilesComeFromTheRiseOfTotals() {
         assertThat(browser.run("""
                 const {ratesBetween} = await import('/console/rates.js');

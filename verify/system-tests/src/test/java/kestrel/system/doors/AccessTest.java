@@ -171,6 +171,18 @@ class AccessTest {
     }
 
     @Test
+    void theConsoleReachesEveryProcessOverTls() {
+        WebClient web = venue.web(0, venue.folder().operator());
+        JsonNode processes;
+        // A busy host can make a process miss one round.
+        do {
+            processes = web.get("/console/state").is(200, "{}").path("processes");
+        } while (!processes.valueStream().allMatch(process -> process.has("uptime_ms")));
+        assertThat(processes).hasSameSizeAs(venue.folder().names());
+        assertThat(processes.findValuesAsString("console")).isNotEmpty().allMatch(url -> url.startsWith("https://"));
+    }
+
+    @Test
     void theTableHasEveryOperationThatIsDescribed() {
         try (WebClient web = venue.web(0, "")) {
             JsonNode api = web.get("/openapi.json").body();

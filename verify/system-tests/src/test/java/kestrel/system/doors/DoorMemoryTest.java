@@ -1,5 +1,6 @@
 package kestrel.system.doors;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+
 import kestrel.cli.gateway.GatewaySite;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Credential;
@@ -164,6 +165,27 @@ class DoorMemoryTest {
         // The rounds together need more places than the key has, so each must be given back.
         for (int round = 0; round < 3; round++) {
             readOnFiveStreams("orders", "'account':" + account + ",'pair':'" + quiet + "'", 20);
+        }
+    }
+
+    @Test
+    void aKeysReadsBeyondThoseThatMayWaitAreRefusedAtOnce() throws IOException, InterruptedException {
+        openDoor(256 * MIB);
+        String read = "{'op':'orders','account':" + account + "}";
+        List<WebClient.Socket> streams = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            streams.add(web(reader).stream("accounts=none"));
+        }
+        streams.forEach(stream -> stream.send("[" + (read + ",").repeat(255) + read + "]"));
+        try {
+            List<String> heard = new ArrayList<>();
+            while (heard.size() < 40 * 256 && heard.stream().noneMatch(text -> text.contains("too many reads waiting"))) {
+                streams.stream().filter(WebClient.Socket::hasNext).forEach(stream -> heard.add(stream.nextNow().toString()));
+                Thread.sleep(1);
+            }
+            assertThat(heard).anySatisfy(text -> assertThat(text).contains("overloaded", "too many reads waiting"));
+        } finally {
+            streams.forEach(WebClient.Socket::abort);
         }
     }
 

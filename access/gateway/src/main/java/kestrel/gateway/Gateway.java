@@ -127,7 +127,7 @@ public final class Gateway implements Agent {
     public long step(long nowNanos) {
         Venue venue = backend.venue();
         if (venue != null && services == null) {
-            services = new Services(backend, venue, lease, door.memory, platform::starvedShare);
+            services = new Services(backend, venue, lease, door.memory, platform::crowdedShare);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }
         long due = IDLE;

@@ -60,6 +60,11 @@ public interface Platform {
         return 0;
     }
 
+    /** The same, also where it is no sign of sickness, since the whole cluster shares the host. */
+    default double crowdedShare() {
+        return starvedShare();
+    }
+
     /** How long this machine's processor now takes over a fixed piece of work, or zero if that is not known. */
     default long workNanos() {
         return 0;

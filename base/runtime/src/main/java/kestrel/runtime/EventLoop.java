@@ -83,6 +83,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final ProcessEnds processEnds = new ProcessEnds();
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
+    private boolean mayStarve;
     private int leastCoresForPartner = LEAST_CORES_FOR_PARTNER;
     private volatile boolean ownsCore;
     private volatile boolean stopping;
@@ -227,7 +228,13 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     /** Starts to measure {@link #starvedShare}. Call it on the loop's thread. */
     public void watchStarvation() {
-        starvation = Starvation.ofThisThread();
+        watchCrowding();
+        mayStarve = true;
+    }
+
+    /** The same for {@link #crowdedShare} alone. */
+    public void watchCrowding() {
+        starvation = starvation == null ? Starvation.ofThisThread() : starvation;
     }
 
     /** Starts to measure {@link #workNanos}, and to count stops of the whole process as starvation. */
@@ -247,7 +254,12 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     @Override
     public double starvedShare() {
-        return Math.max(starvation == null ? 0 : starvation.share(), processor == null ? 0 : processor.stalledShare());
+        return Math.max(mayStarve ? crowdedShare() : 0, processor == null ? 0 : processor.stalledShare());
+    }
+
+    @Override
+    public double crowdedShare() {
+        return starvation == null ? 0 : starvation.share();
     }
 
     @Override

@@ -21,6 +21,7 @@ public final class GatewayDoors {
      */
     public static Doors open(
             ClusterFolder folder, String name, EventLoop gateway, Node node, Consumer<EventLoop> onThread) {
+        gateway.watchCrowding();
         Doors doors = new Doors(
                 new GatewaySite(folder, name),
                 node.clientMemory(),

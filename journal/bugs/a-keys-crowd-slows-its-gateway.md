@@ -13,6 +13,10 @@ A door says what its copies cost when it subscribes. A feed whose lookups have p
 With cores to spare (`nice -n -10` on a crowded host) the other key's orders took 3.6 ms, against 136 before. The prices are fixed, so they protect less where the doors' threads
 get a fraction of a core: at five times the host's cores, the same run gave 57 to 217 ms.
 
+**Since then** a key earns its copies and sendings more slowly while other programs keep the gateway's loop from its core, down to a sixteenth (`CrowdClock`). That is shown only in the simulated world, by
+`DoorTest.aGatewayThatWaitsForItsCoreWakesSurplusConnectionsMoreSlowly`. On real processes the case did not show its bug before the change, with up to five busy programs for each core, and with more crowding its control failed too.
+So the known issue stays listed.
+
 **Not taken.** A higher price for frames alone. The crowd would then be set aside at once, and take half a minute to catch up.
 
 **Cost.** A key with more than 16 connections on one account gets the further copies later: by up to 1 ms for every eight such connections. Through a door it may have 2 million of them a second, or 330,000 on a small machine, where it had 8 million.

@@ -13,8 +13,10 @@ Long JSON is kept in small pieces, and rows are cleared once written. With only 
 A first version bounded all of a key's reads together. A tester showed that reads which were stuck on a dead shard then held up another socket's healthy reads, and behind those its cancel.
 The second bounded only equal reads, and the tester made the gateway sick again with lists of 256 accounts. So lists are also 256 for the key, but any socket may have two, and one that funds has put off for a shard gives up its place.
 
-**Left.** Operations that wait are still copied by a collection or two. With 77,000 of them, on a host at four times its cores, one such pause took 508 ms, and in four runs of five the gateway was called sick once. Its heap stayed level.
+**The last cause.** Operations that waited were still copied by a collection or two. With 77,000 of them, on a host at four times its cores, one such pause took 508 ms, and in four runs of five the gateway was called sick once. Its heap stayed level.
+Now a key may have 2,048 reads waiting on a thread, and beyond those four on each socket. In the same case another key's longest wait was 83 ms in one run, against 182 to 240 in three before.
+The gateway was called sick in none of these four.
 
-**Cost.** A read that cannot start within 10 s is `overloaded`.
+**Cost.** A read that cannot start within 10 s, or is beyond that bound, is `overloaded`.
 
-**Tests.** `ReadTurnsTest`, and `DoorMemoryTest.readsOfManyStreamsTakeTurnsAndAreAllAnswered`, which only shows that turns lose nothing. What the collector does was seen on real processes alone.
+**Tests.** `ReadTurnsTest`, and `DoorMemoryTest.readsOfManyStreamsTakeTurnsAndAreAllAnswered`, which only shows that turns lose nothing, and `aKeysReadsBeyondThoseThatMayWaitAreRefusedAtOnce`. What the collector does was seen on real processes alone.

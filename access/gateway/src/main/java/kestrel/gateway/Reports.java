@@ -48,8 +48,14 @@ final class Reports implements Agent {
     private boolean untidy;
     private long tidyNanos;
 
-    Reports(Backend backend, int shardCount, Stopwatch stopwatch, Probe probe, long catchUpBytes, CrowdClock crowdClock) {
-this.crowdClock = crowdClock;
+    Reports(
+            Backend backend,
+            int shardCount,
+            Stopwatch stopwatch,
+            Probe probe,
+            long catchUpBytes,
+            CrowdClock crowdClock) {
+        this.crowdClock = crowdClock;
         interest = new Interest(backend);
         router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;

@@ -1,9 +1,9 @@
 package kestrel.gateway;
 
-import java.util.function.DoubleSupplier;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
@@ -41,7 +41,8 @@ final class Services implements Agent {
                 venue.listing().shards(),
                 stopwatch,
                 new Probe(backend, forwarder, () -> reachedPartition(0)),
-                memory.catchUpBytes(), new CrowdClock(starvedShare));
+                memory.catchUpBytes(),
+                new CrowdClock(starvedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new Reach(backend, ledger() + 1, this::reachedLogs);
         backend.answerOtherGateways(

@@ -1,6 +1,5 @@
 package kestrel.system.doors;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-
+import java.util.stream.Stream;
 import kestrel.cli.gateway.GatewaySite;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Credential;
@@ -179,8 +178,11 @@ class DoorMemoryTest {
         streams.forEach(stream -> stream.send("[" + (read + ",").repeat(255) + read + "]"));
         try {
             List<String> heard = new ArrayList<>();
-            while (heard.size() < 40 * 256 && heard.stream().noneMatch(text -> text.contains("too many reads waiting"))) {
-                streams.stream().filter(WebClient.Socket::hasNext).forEach(stream -> heard.add(stream.nextNow().toString()));
+            while (heard.size() < 40 * 256
+                    && heard.stream().noneMatch(text -> text.contains("too many reads waiting"))) {
+                streams.stream()
+                        .filter(WebClient.Socket::hasNext)
+                        .forEach(stream -> heard.add(stream.nextNow().toString()));
                 Thread.sleep(1);
             }
             assertThat(heard).anySatisfy(text -> assertThat(text).contains("overloaded", "too many reads waiting"));

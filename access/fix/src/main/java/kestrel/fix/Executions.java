@@ -269,7 +269,6 @@ final class Executions {
         if (done.outcome != Outcome.APPLIED) {
             rejects.onFailed(done, request);
         }
-        store.targets.remove(request.account, request.clientOrderId);
         if (request.action == Action.REPLACE && store.names.isPending(request.account, request.clientOrderId)) {
             store.names.retire(request.account, request.clientOrderId, request.target);
         }

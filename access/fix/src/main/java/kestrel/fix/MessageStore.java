@@ -49,8 +49,7 @@ final class MessageStore {
     final SentOrders sent;
     final PassingNames names;
     final MassScopes scopes;
-    final TargetNames targets;
-    final NamelessRejects nameless;
+    final EarlierRejects earlierRejects = new EarlierRejects();
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
     private final SessionContext context;
@@ -101,8 +100,6 @@ final class MessageStore {
         sent = new SentOrders(tape);
         names = new PassingNames(tape, this::nextSeq);
         scopes = new MassScopes(tape);
-        targets = new TargetNames(tape);
-        nameless = new NamelessRejects(tape);
         orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
@@ -135,7 +132,6 @@ final class MessageStore {
     /** Before the first write of a connection that goes on with the session's numbers. */
     void resume(long logonSeq) {
         delivery.resume(nextSeq);
-        nameless.expectCopiesBefore(logonSeq > decidedSeq + 1 ? logonSeq : 0);
         if (loadedVersion != FORMAT_VERSION) {
             firstOrigin = random.nextInt();
             firstOriginSeq = logonSeq;
@@ -155,7 +151,7 @@ final class MessageStore {
             sent.clear();
             names.clear();
             ended.clear();
-            nameless.clear();
+            earlierRejects.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
             Arrays.fill(startedAt, NOWHERE);
@@ -308,7 +304,6 @@ final class MessageStore {
         upgradeSeq = 0;
         confirmation = null;
         answered.clear();
-        nameless.expectCopiesBefore(0);
         scopes.dropThrough(Long.MAX_VALUE);
         delivery.restart();
         names.renumber(owed.size() + 1L);
@@ -489,8 +484,6 @@ final class MessageStore {
         sent.restate();
         names.restate();
         scopes.restate();
-        targets.restate();
-        nameless.restate();
         delivery.restate(tape);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
@@ -567,8 +560,7 @@ final class MessageStore {
         sent.load(kind, in);
         names.load(kind, in);
         scopes.load(kind, in);
-        targets.load(kind, in);
-        nameless.load(kind, in);
+        earlierRejects.load(kind, in);
         orders.load(kind, in, loadedVersion);
     }
 

@@ -7,6 +7,7 @@ import static kestrel.state.RecordTable.NONE;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -148,7 +149,6 @@ final class OrderEntry {
         switch (answer.event) {
             case ACCEPTED -> {
                 ticket.accepted = true;
-                rejects.onAccepted(ticket);
                 onDecided(ticket, answer.account, null);
             }
             case REFUSED, REJECTED -> {
@@ -191,7 +191,7 @@ final class OrderEntry {
         if (logon.isDropCopy() || (ticket.account != 0 && !logon.accounts().contains(ticket.account))) {
             throw new Denied(Reason.FORBIDDEN);
         }
-        if (!RequestOptions.isLabel(ticket.clOrdId)) {
+        if (!RequestOptions.isLabel(ticket.clOrdId) || !RequestOptions.isLabel(ticket.origClOrdId)) {
             throw new Denied(Reason.BAD_ID);
         }
         RequestOptions options =
@@ -229,7 +229,6 @@ final class OrderEntry {
             ticket.targetCheck = isFirstName ? Ids.checkOf(ticket.origClOrdId) : 0;
             requireOneTarget(message, ticket);
         }
-        rejects.noteTarget(ticket);
         if (ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest) && !logon.isDropCopy()) {
             proposeName(ticket);
         }
@@ -375,6 +374,11 @@ final class OrderEntry {
         next.with(OrderField.ORIGIN, Integer.toUnsignedLong(ticket.origin));
         int nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
         next.with(OrderField.NAME_CHECK, Integer.toUnsignedLong(nameCheck));
+        if (ticket.target != Ids.numberOf(ticket.origClOrdId) && !ticket.origClOrdId.isEmpty()) {
+            next.with(next.options.withFields(next.options
+                    .fields()
+                    .with(OrderField.TARGET_NAME, ticket.origClOrdId.getBytes(StandardCharsets.US_ASCII))));
+        }
         if (next.action == Action.NEW) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);
@@ -497,7 +501,6 @@ final class OrderEntry {
 
     /** A ClOrdID that another request had first goes back to what it meant. */
     private void release(Ticket ticket, boolean duplicate) {
-        rejects.forgetTarget(ticket);
         if (ticket.earlierOrder != Ticket.NO_PROPOSAL && store.names.isPending(ticket.account, ticket.id)) {
             long order = duplicate ? ticket.earlierOrder : ticket.target;
             if (order == 0) {

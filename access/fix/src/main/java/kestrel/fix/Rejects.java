@@ -10,13 +10,16 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.nio.charset.StandardCharsets;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Fate;
@@ -39,51 +42,12 @@ final class Rejects {
         this.store = store;
     }
 
-    void noteTarget(Ticket ticket) {
-        if (ticket.possDup) {
-            store.targets.putOfCopy(ticket);
-            NamelessRejects.Held held = store.nameless.take(ticket.account, ticket.id);
-            if (held != null) {
-                held.ticket().origClOrdId = ticket.origClOrdId;
-                tooLate(held.ticket(), held.text());
-            }
-        } else if (store.targets.find(ticket.account, ticket.id) == null) {
-            keepTarget(ticket);
-        }
-    }
-
-    /** Every incoming message before this one has been read, or passed over with a gap fill. */
-    void onExpecting(long seq) {
-        store.nameless.takeOverdue(seq).forEach(held -> tooLate(held.ticket(), held.text()));
-    }
-
-    /** Funds has taken the request for new. Its outcome is therefore still to come, even if it was a copy, and no other's under its id is. */
-    void onAccepted(Ticket ticket) {
-        if (ticket.target != 0 && (ticket.possDup || !store.targets.hasNameOf(ticket))) {
-            keepTarget(ticket);
-        }
-    }
-
-    private void keepTarget(Ticket ticket) {
-        int row = store.orders.find(ticket.account, ticket.target);
-        // An order that is only on its way may be refused, and then leaves no name.
-        String name = row == NONE ? "" : store.orders.nameOf(row);
-        boolean isStored = RequestOptions.isLabel(ticket.origClOrdId)
-                && !ticket.origClOrdId.isEmpty()
-                && !ticket.origClOrdId.equals(name);
-        store.targets.put(ticket, isStored);
-    }
-
-    /** For a request that will have no outcome. */
-    void forgetTarget(Ticket ticket) {
-        if (store.targets.hasNameOf(ticket)) {
-            store.targets.remove(ticket.account, ticket.id);
-        }
-    }
-
-    /** {@code done} runs once the answer is stored, which for a cancel or replace may be in a later turn. */
+    /** {@code done} runs once the answer is stored, which may be in a later turn. */
     void deny(Ticket ticket, Reason reason, Runnable done) {
-        if (!ticket.is(FIX44MsgTypes.OrderCancelRequest) && !ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)) {
+        if (ticket.is(FIX44MsgTypes.NewOrderSingle) && reason == Reason.DUPLICATE_ID) {
+            denyDuplicate(ticket, done);
+        } else if (!ticket.is(FIX44MsgTypes.OrderCancelRequest)
+                && !ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)) {
             deny(ticket, reason);
             done.run();
         } else if (reason == Reason.BAD_ID
@@ -106,9 +70,7 @@ final class Rejects {
     /** For any request but a cancel or replace. */
     void deny(Ticket ticket, Reason reason) {
         String text = textOf(reason);
-        if (ticket.is(FIX44MsgTypes.NewOrderSingle) && reason == Reason.DUPLICATE_ID) {
-            denyDuplicate(ticket, text);
-        } else if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
+        if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             store.send(noOrder(ticket, ExecTypeValues.Rejected, orderReason(reason), text));
         } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
             PlainMessage report = massReport(ticket, '0').put(FIX44Tags.Text, text);
@@ -143,24 +105,23 @@ final class Rejects {
         ticket.id = request.clientOrderId;
         ticket.target = request.target;
         ticket.symbol = context.markets().pair(done.pair).name();
-        ticket.origClOrdId = origClOrdId(request, done.order);
+        ticket.origClOrdId =
+                new String(request.options.fields().bytes(OrderField.TARGET_NAME), StandardCharsets.US_ASCII);
         String text = done.reasonText() + " pair_seq=" + done.pairSeq;
         if (replace && request.locked != 0) {
             int asset = context.markets().pair(done.pair).paidAsset(request.side);
             text += " locked=" + context.markets().amountText(asset, request.locked) + " asset="
                     + context.markets().asset(asset).name();
         }
-        boolean isNamed = store.targets.find(ticket.account, ticket.id) != null
-                || !Ids.textOf(ticket.target).isEmpty();
         if (done.outcome != Outcome.TOO_LATE) {
             char status = done.order == null ? statusOf(ticket) : Execution.openStatus(done.order);
             cancelReject(ticket, status, CxlRejReasonValues.Other, text);
-        } else if (isNamed || !store.nameless.hold(ticket, text)) {
+        } else {
             tooLate(ticket, text);
         }
     }
 
-    private void tooLate(Ticket ticket, String text) {
+    void tooLate(Ticket ticket, String text) {
         boolean ended = store.ended.statusOf(ticket.account, ticket.target) != NOT_KNOWN;
         int code = ended ? CxlRejReasonValues.TooLateToCancel : CxlRejReasonValues.UnknownOrder;
         cancelReject(ticket, statusOf(ticket), code, text);
@@ -224,52 +185,52 @@ final class Rejects {
         };
     }
 
-    /** As the standard asks, the report has the state of the order that goes by the ClOrdID, if the session knows it. */
-    private void denyDuplicate(Ticket ticket, String text) {
+    /** As the standard asks, the report has the state of the order that goes by the ClOrdID, if that is the session's. */
+    private void denyDuplicate(Ticket ticket, Runnable done) {
         ticket.target = store.orders.named(ticket.account, ticket.clOrdId);
         int row = store.orders.find(ticket.account, ticket.target);
-        EndedOrders.Ended ended = store.ended.find(ticket.account, ticket.target);
-        Execution report = new Execution();
         if (row != NONE && store.orders.pair(row) >= 0) {
-            report.start(
-                    ExecTypeValues.Rejected,
-                    ticket.account,
-                    ticket.target,
-                    store.orders.pair(row),
-                    store.orders.side(row),
-                    store.orders.state(row));
-        } else if (ended != null) {
-            report.start(
-                                    ExecTypeValues.Rejected,
-                                    ticket.account,
-                                    ticket.target,
-                                    ended.pair(),
-                                    ended.side(),
-                                    ended.state())
-                            .status =
-                    ended.status();
+            store.send(duplicate(ticket, store.orders.pair(row), store.orders.side(row), store.orders.state(row)));
+        } else if (store.ended.statusOf(ticket.account, ticket.target) == NOT_KNOWN) {
+            denyUnreportedDuplicate(ticket);
         } else {
-            store.send(
-                    store.sent.isAccepted(ticket.account, ticket.target)
-                            ? pendingNew(ticket, ExecTypeValues.Rejected)
-                                    .put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder)
-                                    .put(FIX44Tags.Text, text)
-                            : noOrder(ticket, ExecTypeValues.Rejected, OrdRejReasonValues.DuplicateOrder, text));
+            inquiries.ask(ticket.account, ticket.target, fate -> {
+                if (fate == null || fate.action() != Action.NEW || fate.outcome() == null) {
+                    denyUnreportedDuplicate(ticket);
+                } else {
+                    Execution report = duplicate(ticket, fate.pair(), fate.side(), fate.order());
+                    report.status = statusOf(fate);
+                    store.send(report);
+                }
+                done.run();
+            });
             return;
         }
-        report.order = Executions.labelled(report.order, ticket.clOrdId);
-        report.pairSeq = store.nextSeq();
-        report.reason = text;
-        store.send(report);
+        done.run();
     }
 
-    private String origClOrdId(Request request, @Nullable OrderState order) {
-        String sent = store.targets.find(request.account, request.clientOrderId);
-        if (sent != null) {
-            return sent;
-        }
-        EndedOrders.Ended ended = store.ended.find(request.account, request.target);
-        return order != null ? order.label() : ended != null ? ended.state().label() : "";
+    private void denyUnreportedDuplicate(Ticket ticket) {
+        String text = textOf(Reason.DUPLICATE_ID);
+        store.send(
+                store.sent.isAccepted(ticket.account, ticket.target)
+                        ? pendingNew(ticket, ExecTypeValues.Rejected)
+                                .put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder)
+                                .put(FIX44Tags.Text, text)
+                        : noOrder(ticket, ExecTypeValues.Rejected, OrdRejReasonValues.DuplicateOrder, text));
+    }
+
+    private Execution duplicate(Ticket ticket, int pair, Side side, OrderState order) {
+        Execution report = new Execution()
+                .start(
+                        ExecTypeValues.Rejected,
+                        ticket.account,
+                        ticket.target,
+                        pair,
+                        side,
+                        Executions.labelled(order, ticket.clOrdId));
+        report.pairSeq = store.nextSeq();
+        report.reason = textOf(Reason.DUPLICATE_ID);
+        return report;
     }
 
     /** An OrderCancelReject must state the order's status, so where nobody can tell it, another message says no. */

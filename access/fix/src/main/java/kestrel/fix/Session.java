@@ -489,9 +489,6 @@ final class Session implements SessionContext, Inbound.Listener {
         long position = open.outbound.position();
         boolean more = connection.socket.isOpen() && resetting == null && open.outbound.pump();
         more |= connection.read(stage == Stage.OPEN ? MESSAGES_PER_TURN : Integer.MAX_VALUE);
-        if (stage == Stage.OPEN) {
-            open.venue.rejects.onExpecting(open.inbound.expected());
-        }
         if (!connection.socket.isOpen()) {
             store.delivery.onEnded(open.outbound.nextSeq());
         }
@@ -581,10 +578,9 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void checkLimits(MessageStore store) {
-        long neededBytes =
-                store.tape.heldBytes() + store.targets.heldBytes() + store.nameless.heldBytes() + readAhead.heldBytes();
+        long neededBytes = store.tape.heldBytes() + readAhead.heldBytes();
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
-            store.ended.shrink();
+            store.ended.clear();
         }
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             logOut(SHORT_OF_MEMORY);

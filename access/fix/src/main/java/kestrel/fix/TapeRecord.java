@@ -31,9 +31,9 @@ enum TapeRecord {
     REPORTS_FROM,
     /** One account of one of the {@link MassScopes}. */
     MASS_SCOPE,
-    /** One of the {@link TargetNames}, or with no text its end. */
+    /** Release 0.5.0's note of an OrigClOrdID, which requests now carry. */
     TARGET_NAME,
-    /** One of the {@link NamelessRejects}, or with only its key its end. */
+    /** One of the {@link EarlierRejects}, or with only its key its end. */
     NAMELESS_REJECT;
 
     boolean isMessage() {

@@ -90,6 +90,7 @@ final class VenueSession implements ReportListener {
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
+        store.earlierRejects.send(rejects, store.tape);
         long rank = store.tape.takenMicros();
         if (fresh.isNeeded(store, store.history())) {
             skipToPresent(() -> connect(rank));
@@ -222,7 +223,7 @@ final class VenueSession implements ReportListener {
                 && isSettled()
                 && !logon.isDropCopy()
                 && store.tableState() == TableState.EXACT) {
-            store.setIdle(store.orders.orders() == 0 && store.nameless.isEmpty());
+            store.setIdle(store.orders.orders() == 0);
         }
         if (client != null) {
             client.close();

@@ -26,6 +26,8 @@ public enum OrderField implements Field {
     NAME_CHECK(Part.IDENTITY, Rulebook.V0_6),
     /** On a FIX replace: funds rejects it unless {@link Request#side} is its target's. */
     STATES_SIDE(Part.IDENTITY, Rulebook.V0_6),
+    /** On a FIX cancel or replace: the text by which it named its target, unless that is the target's id. Its reject repeats that. */
+    TARGET_NAME(Part.TERMS, Rulebook.V0_6, true),
     /** On a FIX replace: funds rejects it if its target has an expiry time. */
     STATES_NO_EXPIRY(Part.IDENTITY, Rulebook.V0_6);
 

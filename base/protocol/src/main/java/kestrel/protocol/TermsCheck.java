@@ -64,7 +64,8 @@ public final class TermsCheck {
         Fields fields = request.options.fields();
         if (fields.isEmpty()) {
             return null;
-        } else if (!OrderField.areSupported(fields)) {
+        } else if (!OrderField.areSupported(fields)
+                || fields.bytes(OrderField.TARGET_NAME).length > RequestOptions.MAX_LABEL_CHARS) {
             return Reason.UNSUPPORTED;
         }
         return OrderField.areActive(fields, active) ? null : Reason.NOT_ACTIVE;

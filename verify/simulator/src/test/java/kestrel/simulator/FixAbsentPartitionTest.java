@@ -153,17 +153,15 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void aRejectWaitsForTheCopyThatHasItsTargetsName() {
+    void aRejectHasItsTargetsNameThoughTheSessionNeverStoredIt() {
         ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
-        firm.logOn(1, "").expect("35=2");
-        run(500);
-        firm.logOn(0, "").expectOnly("35=9|11=c|41=my-order");
-        firm.logOn(1, "").expectOnly();
+        firm.logOn(1, "").expectOnly("35=9|11=c|41=my-order");
+        firm.logOn(0, "").expectOnly();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void andComesWithoutItIfNoCopyDoes(boolean resets) {
+    void andThoughNoCopyComes(boolean resets) {
         ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
         long begin = Long.parseLong(firm.logOn(1, "").expect("35=2").getOrDefault(7, ""));
         if (resets) {
@@ -171,7 +169,7 @@ class FixAbsentPartitionTest extends FixScene {
         } else {
             firm.write(begin, "35=4|43=Y|123=Y|36=" + firm.nextOut);
         }
-        firm.expectOnly("35=9|11=c|58=too_late*");
+        firm.expectOnly("35=9|11=c|41=my-order|58=too_late*");
     }
 
     @Test

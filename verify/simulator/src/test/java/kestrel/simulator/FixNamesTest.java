@@ -319,6 +319,13 @@ class FixNamesTest extends FixScene {
     }
 
     @Test
+    void aTargetsNameThatNoOrderCanHaveIsUnknown() {
+        String name = "x".repeat(500);
+
+        ann.send(cancel("c", name, 1)).expectOnly("35=9|39=8|102=1|58=bad_id*|41=" + name);
+    }
+
+    @Test
     void aCancelKeepsItsTargetsNameWhateverElseUsesItsClOrdId() {
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofMillis(100)));
         ann.send(cancel("c", "one", 1)).send(cancel("c", "two", 2)).send(cancel("c", "three", 1));

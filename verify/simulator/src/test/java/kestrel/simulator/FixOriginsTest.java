@@ -48,7 +48,7 @@ class FixOriginsTest extends FixScene {
         ann.send(buy("a", 1, 1, 10)).send(KILL).sync();
         loseAnswersTo(() -> ann.send(buy("a", 1, 1, 10)).send(KILL));
 
-        ann.logOn(1, "").expectOnly("150=8|11=a|58=duplicate_id", "35=r|531=0|58=duplicate_id");
+        ann.logOn(1, "").expectOnly("35=r|531=0|58=duplicate_id", "150=8|11=a|39=4|58=duplicate_id");
     }
 
     @Test

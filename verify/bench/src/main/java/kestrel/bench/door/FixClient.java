@@ -50,7 +50,6 @@ final class FixClient implements DoorClient {
     private final String name;
     private final Wire wire = new Wire();
     private final OpenRequests requests;
-    private final LateRejects lateRejects;
     private final FixReports reports;
     private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
@@ -74,8 +73,7 @@ final class FixClient implements DoorClient {
         addresses = entrance.addresses(Endpoints::fix);
         name = "bench-" + seat.number();
         requests = new OpenRequests(seat.listener(), _ -> {});
-        lateRejects = new LateRejects(requests::tell);
-        reports = new FixReports(entrance.markets, lateRejects::tell);
+        reports = new FixReports(entrance.markets, requests::tell);
         ticker = seat.loop().netty().scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -190,9 +188,6 @@ final class FixClient implements DoorClient {
             loggedOn = true;
             logons++;
             state = "logged on";
-            unanswered.stream()
-                    .filter(sent -> !sent.open.answered && sent.open.request.action != Action.NEW)
-                    .forEach(sent -> lateRejects.await(sent.open.request));
             whenReady.complete(true);
             syncs.keySet().forEach(this::testRequest);
         } else if (type == FIX44MsgTypes.ResendRequest) {

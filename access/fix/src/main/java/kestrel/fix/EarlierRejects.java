@@ -1,0 +1,45 @@
+package kestrel.fix;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import kestrel.protocol.Decoder;
+
+/** The {@code too_late} rejects that release 0.5.0 had put off until it knew their OrigClOrdID, and still owed at the upgrade. */
+final class EarlierRejects {
+    private record Owed(Ticket ticket, String text) {}
+
+    private final Map<OrderTable.Id, Owed> owed = new LinkedHashMap<>(0);
+
+    /** Takes a record of the tape as it is loaded. */
+    void load(TapeRecord kind, Decoder in) {
+        if (kind == TapeRecord.RESTATEMENT) {
+            owed.clear();
+        } else if (kind == TapeRecord.NAMELESS_REJECT) {
+            OrderTable.Id request = new OrderTable.Id(in.varint(), in.varint());
+            owed.compute(request, (_, _) -> in.hasRemaining() ? read(request, in) : null);
+        }
+    }
+
+    void send(Rejects rejects, Tape tape) {
+        owed.forEach((request, reject) -> {
+            rejects.tooLate(reject.ticket, reject.text);
+            tape.begin(TapeRecord.NAMELESS_REJECT).varint(request.account()).varint(request.order());
+            tape.finish();
+        });
+        owed.clear();
+    }
+
+    void clear() {
+        owed.clear();
+    }
+
+    private static Owed read(OrderTable.Id request, Decoder in) {
+        Ticket ticket = new Ticket(0, in.text(), false);
+        ticket.account = request.account();
+        ticket.target = in.varint();
+        ticket.clOrdId = in.text();
+        ticket.origClOrdId = in.text();
+        ticket.symbol = in.text();
+        return new Owed(ticket, in.text());
+    }
+}

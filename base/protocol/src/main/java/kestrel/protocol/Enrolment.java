@@ -10,6 +10,9 @@ package kestrel.protocol;
 public record Enrolment(
         String name, String role, String host, int port, int clientPort, String zone, boolean onlyIfMissing) {
     public static final String NAME = "[a-z][a-z0-9-]{0,39}";
+    /** Of a member of the order log. */
+    public static final String ORDER_ROLE = "order";
+
     private static final int MAX_PORT = 65_535;
     private static final String PLACE = "[A-Za-z0-9_.:-]{1,253}";
 
@@ -27,7 +30,7 @@ public record Enrolment(
 
     public boolean isValid() {
         return name.matches(NAME)
-                && role.matches("gateway|funds|matching|settlement|spare")
+                && role.matches("gateway|funds|order|matching|settlement|spare")
                 && host.matches(PLACE)
                 && zone.matches(PLACE)
                 && (runsTwins() || !onlyIfMissing)
@@ -38,7 +41,12 @@ public record Enrolment(
     }
 
     public boolean runsTwins() {
-        return !role.equals("gateway") && !role.equals("funds");
+        return !role.equals("gateway") && !isMember();
+    }
+
+    /** Whether it is one of the three that keep a replicated log. */
+    public boolean isMember() {
+        return role.equals("funds") || role.equals(ORDER_ROLE);
     }
 
     public void write(Encoder out) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     three: the one that leaves, the one that stays, and the new one
  * @param enrolled what every process must add to its cluster file, or change in it
  * @param paused whether a release up to 0.3.0 had stopped trading to add a partition
- * @param backups for each of the latest backups, oldest first, where it leaves each funds partition's log
+ * @param backups for each of the latest backups, oldest first, the positions of its {@code NoteBackup}
  * @param splits the partitions that were or are being added while the venue trades, in order
  * @param isolated the shards that are to have their processes to themselves, in rising order
  * @param stopLeases at most one for each process. Those that have lapsed stay until the next is granted
@@ -173,12 +173,26 @@ public record Placement(
         Split split = split(partition);
         boolean forked = split != null && split.stage() == Split.Stage.DONE;
         return backups.stream()
+                .map(Placement::partitionsEnds)
                 .filter(ends -> partition < ends.size() || forked)
                 .map(ends -> partition < ends.size()
                         ? ends.get(partition)
                         : Objects.requireNonNull(split).start().position())
                 .sorted()
                 .toList();
+    }
+
+    /** The same for the order log. A backup from before it began needs all of it. */
+    public List<Long> orderBackupEnds() {
+        return backups.stream()
+                .map(ends -> ends.contains(0L) ? ends.getLast() : 0L)
+                .sorted()
+                .toList();
+    }
+
+    /** Of a backup's positions, those of the partitions. */
+    public static List<Long> partitionsEnds(List<Long> ends) {
+        return ends.stream().takeWhile(end -> end != 0).toList();
     }
 
     public void write(Encoder out) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public final class SliceReader {
     public static final int NO_FORK = -1;
 
+    /** Its code, and a number of at most 64 partitions. */
+    private static final int MARKER_BYTES = 2;
+
     public final Request request = new Request();
     public final Transfer transfer = new Transfer();
 
@@ -28,20 +31,37 @@ public final class SliceReader {
         if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
             rules = Rulebook.named(in.varint());
-        } else if (forkedPartition(in) != NO_FORK) {
-            in.skip(1);
-            in.varint();
+        }
+        while (isMarker(in)) {
+            in.skip(MARKER_BYTES);
         }
         return this;
     }
 
     /** The partition whose log starts after this slice's entry, or {@link #NO_FORK}. It reads nothing. */
     public static int forkedPartition(Decoder slice) {
-        return slice.hasRemaining() && (slice.array()[slice.offset()] & 0xFF) == SliceWriter.FORK_BYTE
-                ? new Decoder()
-                        .wrap(slice.array(), slice.offset() + 1, slice.remaining() - 1)
-                        .count()
-                : NO_FORK;
+        int at = isHandover(slice) ? MARKER_BYTES : 0;
+        return peek(slice, at) == SliceWriter.FORK_BYTE ? peek(slice, at + 1) : NO_FORK;
+    }
+
+    /** See {@link SliceWriter#handOver}. It reads nothing. */
+    public static boolean isHandover(Decoder slice) {
+        return peek(slice, 0) == SliceWriter.HANDOVER_BYTE;
+    }
+
+    /** What a handover says. It reads nothing. */
+    public static int mergedPartitions(Decoder handover) {
+        return peek(handover, 1);
+    }
+
+    /** Whether the slice holds only a fork, a handover or both. It reads nothing. */
+    public static boolean isMarker(Decoder slice) {
+        int first = peek(slice, 0);
+        return first == SliceWriter.FORK_BYTE || first == SliceWriter.HANDOVER_BYTE;
+    }
+
+    private static int peek(Decoder slice, int ahead) {
+        return ahead < slice.remaining() ? slice.array()[slice.offset() + ahead] & 0xFF : -1;
     }
 
     /** The rules that hold at least from the start of this slice, which may hold nothing else. Most name none: the first. */

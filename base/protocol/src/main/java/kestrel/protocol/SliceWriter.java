@@ -6,6 +6,7 @@ import kestrel.protocol.operate.Operated;
 public final class SliceWriter {
     static final int RULES_BYTE = LaneRecord.OPERATION.firstByte() | 7 << 5;
     static final int FORK_BYTE = LaneRecord.RESUME.firstByte() | 7 << 5;
+    static final int HANDOVER_BYTE = LaneRecord.RESUME.firstByte() | 6 << 5;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private final TransferCodec transfers = new TransferCodec();
@@ -23,6 +24,15 @@ public final class SliceWriter {
     /** Says that a new partition's log goes on from the end of this entry. The slice holds nothing else. */
     public void fork(int partition) {
         output().u8(FORK_BYTE).varint(partition);
+    }
+
+    /**
+     * Says that the lanes read no more of this log, whose later batches come through the order log. Only a fork may follow.
+     *
+     * @param merged at least this many partitions have logs that the lanes read up to such an entry
+     */
+    public void handOver(int merged) {
+        output().u8(HANDOVER_BYTE).u8(merged);
     }
 
     public void request(Request request) {

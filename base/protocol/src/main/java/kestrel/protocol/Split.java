@@ -35,9 +35,9 @@ public record Split(
         this(partition, from, members, version, Stage.COPYING, List.of(), new Origin(partition, 0, 0));
     }
 
-    /** Of the new partition's first entry, which is empty. */
-    public static long firstStamp(long forkStamp, int partition) {
-        return Stamp.next(forkStamp, Stamp.micros(forkStamp) + HEAD_START_MICROS, partition);
+    /** Of the new partition's first entry, which is empty. Only lanes that merge its log need a head start. */
+    public static long firstStamp(long forkStamp, int partition, boolean merged) {
+        return Stamp.next(forkStamp, Stamp.micros(forkStamp) + (merged ? HEAD_START_MICROS : 0), partition);
     }
 
     public Split forking(List<Long> lives) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
 public interface LeaderContext {
+    long NOT_ORDERED = Long.MAX_VALUE;
+
     /** The open batch's body. Writing to it, or to a slice, or replying, makes the frame seal the batch soon. */
     Encoder body();
 
@@ -43,6 +45,14 @@ public interface LeaderContext {
     /** Of the last batch that has committed, and whose replies have therefore left. */
     default long committedStamp() {
         return Long.MAX_VALUE;
+    }
+
+    /**
+     * A stamp by which the lanes have all of this partition's batches up to the given one, or {@link #NOT_ORDERED} so far. The two
+     * differ only behind an order log.
+     */
+    default long laneStamp(long batchStamp) {
+        return batchStamp;
     }
 
     /** The place in each shard's log up to which the leader has been given results. */

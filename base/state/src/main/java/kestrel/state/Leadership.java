@@ -32,6 +32,9 @@ public interface Leadership {
     /** Of these shards, every result has been given that existed anywhere when the batch with this stamp was sealed. Of the others that is not known. */
     void onToldResults(long stamp, BitSet shards);
 
+    /** {@link LeaderContext#laneStamp} may know more than it did. */
+    default void onOrdered() {}
+
     /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
     void configure(Venue venue);
 

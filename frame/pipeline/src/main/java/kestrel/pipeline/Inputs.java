@@ -6,9 +6,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.pipeline.stream.Merge;
 import kestrel.pipeline.stream.Upstream;
+import kestrel.protocol.SliceReader;
+import kestrel.protocol.Split;
 
 /** The upstream logs of a derived service from one snapshot on, merged. */
 final class Inputs {
@@ -20,7 +24,9 @@ final class Inputs {
     private final Supplier<Wiring> latest;
     private boolean live;
     private boolean awaited = true;
-    /** Of logs that were met at their fork. */
+    /** Whether the last stream is the order log's. */
+    private boolean ordered;
+    /** Of logs that were met at their fork, or left at their handover. */
     private long skippedBytes;
 
     /** @param inDoubt whether the snapshot may be of another history, so that its cursors prove nothing against upstream */
@@ -29,17 +35,25 @@ final class Inputs {
         this.index = index;
         this.latest = latest;
         Wiring wiring = latest.get();
-        for (Wiring.Input input : wired(Math.max(firstCount, from.inputs().size()))) {
-            List<String> copies = wiring.forCatchingUp(index, input.copies());
+        ordered = LaneCursors.isOrdered(from);
+        int count = ordered
+                ? from.inputs().size()
+                : Math.max(firstCount, from.inputs().size());
+        for (Wiring.Input input : wired(count)) {
             Cursor cursor = from.input(streams.size());
+            boolean handedOver = LaneCursors.isHandedOver(cursor);
+            List<String> copies = handedOver ? List.of() : wiring.forCatchingUp(index, input.copies());
             streams.add(
                     inDoubt
                             ? host.upstreams().openClaimed(input.stream(), copies, cursor)
                             : host.upstreams().open(input.stream(), copies, cursor));
+            if (handedOver) {
+                streams.getLast().finish(cursor);
+            }
         }
         merge = new Merge(streams, wiring.firstInput(index));
         if (!wiring.isSettlement(index)) {
-            merge.followForks(this::openFork);
+            merge.followMarkers(this::followMarker);
         }
     }
 
@@ -50,6 +64,9 @@ final class Inputs {
         Wiring wiring = latest.get();
         List<Wiring.Input> wired = wired(streams.size());
         for (int i = 0; i < streams.size(); i++) {
+            if (streams.get(i).isFinished()) {
+                continue;
+            }
             List<String> copies = live
                     ? wired.get(i).copies()
                     : wiring.forCatchingUp(index, wired.get(i).copies());
@@ -78,15 +95,35 @@ final class Inputs {
         return wiring.isSettlement(index)
                 ? wiring.inputs(index, self)
                 : IntStream.range(0, count)
-                        .mapToObj(partition -> wiring.fundsInput(index, self, partition))
+                        .mapToObj(partition -> wiring.fundsInput(
+                                index, self, ordered && partition == count - 1 ? ClusterSpec.ORDER : partition))
                         .toList();
     }
 
-    private Upstream openFork(int partition, Cursor start) {
-        Wiring.Input input = latest.get().fundsInput(index, host.mesh().self(), partition);
+    private List<Upstream> followMarker(Upstream marked) {
+        long stamp = marked.stamp();
+        boolean handsOver = SliceReader.isHandover(marked.entry());
+        int forked = SliceReader.forkedPartition(marked.entry());
+        Cursor end = marked.entryEnd();
+        marked.advance();
+        if (handsOver) {
+            ordered = streams.stream().allMatch(stream -> stream.equals(marked) || stream.isFinished());
+            marked.finish(ordered ? LaneCursors.HANDED_OVER_LAST : LaneCursors.HANDED_OVER);
+            skippedBytes += marked.position() - end.position();
+            if (ordered) {
+                open(ClusterSpec.ORDER, Cursor.START);
+            }
+        } else if (!ordered && forked == streams.size()) {
+            open(forked, end);
+            streams.getLast().skipTo(Split.firstStamp(stamp, forked, true));
+        }
+        return streams;
+    }
+
+    private void open(int group, Cursor start) {
+        Wiring.Input input = latest.get().fundsInput(index, host.mesh().self(), group);
         streams.add(host.upstreams().open(input.stream(), input.copies(), start));
         skippedBytes += start.position();
         follow(live, awaited);
-        return streams.getLast();
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
@@ -29,6 +30,7 @@ final class AppliedState {
     private long stamp;
     private long epoch;
     private @Nullable Venue venue;
+    private @Nullable Cursor handover;
 
     AppliedState(Restored<ReplicatedMachine> restored, Partner partner) {
         this.partner = partner;
@@ -37,6 +39,7 @@ final class AppliedState {
         SnapshotHeader header = restored.header();
         feedback = new FeedbackCursors(header.inputs());
         reach(header.output().position(), header.output().chain(), header.stamp(), header.epoch(), machine.venue());
+        handover = feedback.handover(venue);
     }
 
     long position() {
@@ -58,11 +61,25 @@ final class AppliedState {
         return venue;
     }
 
+    /** Where the entry starts at which this partition left the lanes to the order log, or null if it has not. */
+    @Nullable
+    Cursor handover() {
+        return handover;
+    }
+
+    /** For a leader that logs its handover in the next entry. Returns where that starts. */
+    Cursor handOver() {
+        feedback.advance(Objects.requireNonNull(venue).listing().lanes(), position, chain);
+        handover = new Cursor(position, chain);
+        return handover;
+    }
+
     /** Notes what the partner has finished, and returns whether it could take more. */
     boolean hasRoom() {
         while (!running.isEmpty() && partner.hasEnded(running.getFirst().ticket)) {
             Applier done = running.removeFirst();
             reach(done.end, done.chain, done.stamp, done.epoch, done.venue);
+            handover = done.handover;
             unused.push(done);
         }
         return running.size() < PIECES_AHEAD;

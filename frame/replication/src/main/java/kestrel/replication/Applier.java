@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -27,6 +28,9 @@ final class Applier implements Runnable {
     @Nullable
     Venue venue;
 
+    @Nullable
+    Cursor handover;
+
     Applier(ReplicatedMachine machine, FeedbackCursors feedback) {
         this.machine = machine;
         this.feedback = feedback;
@@ -52,5 +56,6 @@ final class Applier implements Runnable {
         entries.clear();
         epoch = batch.epoch();
         venue = machine.venue();
+        handover = feedback.handover(venue);
     }
 }

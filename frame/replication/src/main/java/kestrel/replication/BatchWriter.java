@@ -1,7 +1,9 @@
 package kestrel.replication;
 
 import java.util.Arrays;
+import kestrel.log.Cursor;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.SliceWriter;
 
 /**
  * Builds the payload of a funds log entry:
@@ -40,6 +42,18 @@ public final class BatchWriter {
     void cursor(int source, long advance, int chain) {
         cursors.varint(source).varint(advance).i32(chain);
         cursorCount++;
+    }
+
+    /**
+     * Makes this the partition's last batch for the lanes. Its place is kept as a cursor after those of the feedback, so that every
+     * snapshot has it.
+     */
+    BatchWriter handOver(int mergedPartitions, Cursor start) {
+        for (Encoder slice : slices) {
+            new SliceWriter(slice).handOver(mergedPartitions);
+        }
+        cursor(slices.length, start.position(), start.chain());
+        return this;
     }
 
     /** So that a tool can tell the log's history without replaying it. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import kestrel.log.Cursor;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
@@ -36,11 +37,20 @@ final class Decider implements LeaderContext {
     private final Decoder bytes = new Decoder();
     private final Leadership leadership;
     private Round round;
+    private final int partition;
+    private long receiptStamp;
     private boolean sealRequested;
     private boolean watermarkRequested = true;
 
     /** {@code first} only says how things stand. */
-    Decider(AppliedState state, HeapCensus heapCensus, Consumer<Reason> denials, long diskBudgetBytes, Round first) {
+    Decider(
+            int partition,
+            AppliedState state,
+            HeapCensus heapCensus,
+            Consumer<Reason> denials,
+            long diskBudgetBytes,
+            Round first) {
+        this.partition = partition;
         machine = state.machine;
         this.heapCensus = heapCensus;
         this.denials = denials;
@@ -68,6 +78,10 @@ final class Decider implements LeaderContext {
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
         }
+        if (round.receipt != null && round.receipt.stamp() != receiptStamp) {
+            receiptStamp = round.receipt.stamp();
+            leadership.onOrdered();
+        }
         round.leftWork = round.works && leadership.work(round.nowNanos);
         round.fruitlessBytes = batch.body.size() - batch.sliceBytes() - fruitlessBefore;
         if (round.stamp != Round.NO_SEAL) {
@@ -83,6 +97,11 @@ final class Decider implements LeaderContext {
     void configure(Venue venue, Round now) {
         round = now;
         leadership.configure(venue);
+    }
+
+    /** See {@link BatchWriter#handOver}. */
+    void handOver(int mergedPartitions, Cursor start) {
+        batch.handOver(mergedPartitions, start);
     }
 
     @Override
@@ -136,6 +155,16 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public long laneStamp(long batchStamp) {
+        OrderReceipt receipt = round.receipt;
+        if (receipt == null) {
+            return batchStamp;
+        }
+        List<Long> ordered = receipt.batchStamps();
+        return partition < ordered.size() && ordered.get(partition) >= batchStamp ? receipt.stamp() : NOT_ORDERED;
+    }
+
+    @Override
     public ReportCursor resultsCursor() {
         return results.copy();
     }
@@ -152,7 +181,7 @@ final class Decider implements LeaderContext {
 
     @Override
     public boolean isMatchingStalled() {
-        return round.matchingStalled;
+        return round.matchingStalled && round.receipt == null;
     }
 
     @Override

@@ -105,6 +105,15 @@ final class Feedback {
         return streams[shard].position() >= position && watermarks[shard] >= stamp;
     }
 
+    /** The latest stamp at the head of any stream. That entry is not due until the partition has committed as late a one. */
+    long waitingStamp() {
+        long latest = 0;
+        for (Upstream stream : streams) {
+            latest = stream.hasNext() ? Math.max(latest, stream.stamp()) : latest;
+        }
+        return latest;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.protocol.Venue;
+import org.jspecify.annotations.Nullable;
 
-/** How far a funds partition has taken each shard's log and, last, the ledger. */
+/** How far a funds partition has taken each shard's log and then the ledger, or how far the order log has taken each partition's. */
 public final class FeedbackCursors {
     private long[] positions = new long[0];
     private int[] chains = new int[0];
@@ -26,6 +28,14 @@ public final class FeedbackCursors {
 
     public List<Cursor> toList() {
         return IntStream.range(0, positions.length).mapToObj(this::cursor).toList();
+    }
+
+    /** See {@link BatchWriter#handOver}. */
+    @Nullable
+    Cursor handover(@Nullable Venue venue) {
+        return venue == null || position(venue.listing().lanes()) == 0
+                ? null
+                : cursor(venue.listing().lanes());
     }
 
     void advance(int source, long bytes, int chain) {

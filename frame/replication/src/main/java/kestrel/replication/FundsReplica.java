@@ -14,10 +14,12 @@ import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
-import kestrel.protocol.Origin;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class FundsReplica extends Replica {
     private final VenueClock clock;
     private final LaneReaders laneReaders;
+    private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
@@ -61,6 +64,7 @@ public final class FundsReplica extends Replica {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
         laneReaders = new LaneReaders(host.mesh());
+        orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
@@ -69,6 +73,7 @@ public final class FundsReplica extends Replica {
                 sequencer.onMessage(from, message);
             }
         });
+        host.mesh().onCall(MessageType.ASK_HANDOVER, (_, answer) -> answer.accept(describeHandover()));
         host.mesh().on(MessageType.DEMAND, (_, message) -> {
             if (sequencer != null) {
                 sequencer.passStamp(message.i64());
@@ -86,15 +91,23 @@ public final class FundsReplica extends Replica {
         return sequencer != null;
     }
 
-    @Override
+    /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
     public long history() {
         Venue venue = state == null || state.position() < visible() || isRefilling() ? null : state.venue();
         return venue == null ? History.UNKNOWN : venue.listing().history();
     }
 
     @Override
-    void lead(Leader leader, ReplicatedLog led, long nowNanos) {
-        if (sequencer == null && stateToLeadFrom(led) != null && clock.isSet()) {
+    boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
+        AppliedState applied = sequencer == null && clock.isSet() ? stateToLeadFrom(led) : null;
+        if (applied != null && owesHandover(applied)) {
+            if (leaders.leader(ClusterSpec.ORDER) != null) {
+                appendHandover(leader, led, Objects.requireNonNull(applied.venue()));
+            } else if (leader.needsEntry()) {
+                // The order log's members wait for a committed venue.
+                append(new BatchWriter(0), leader, led);
+            }
+        } else if (applied != null) {
             sequencer = newSequencer();
         }
         if (sequencer != null && clock.isSet()) {
@@ -103,6 +116,7 @@ public final class FundsReplica extends Replica {
             announcer.announceVenue();
             sequencer.step(nowNanos);
         }
+        return false;
     }
 
     @Override
@@ -126,7 +140,10 @@ public final class FundsReplica extends Replica {
     @Override
     void tick(long nowNanos) {
         tendSplit(nowNanos);
-        if (sequencer != null) {
+        if (sequencer != null && owesHandover(Objects.requireNonNull(state))) {
+            stopLeading();
+            announcer.update(group.term(), false, census.isShortOfDisk());
+        } else if (sequencer != null) {
             reconfigure(sequencer, nowNanos);
         }
     }
@@ -158,6 +175,14 @@ public final class FundsReplica extends Replica {
     @Override
     public boolean isReady() {
         return newcomer != null ? newcomer.isLive() : super.isReady();
+    }
+
+    @Override
+    public String waitsFor() {
+        return consensus.leader() != null && state != null && state.venue() != null && owesHandover(state)
+                ? "the order log has no leader; start "
+                        + String.join(", ", group.host.mesh().spec().members(ClusterSpec.ORDER))
+                : super.waitsFor();
     }
 
     @Override
@@ -228,20 +253,6 @@ public final class FundsReplica extends Replica {
     }
 
     @Override
-    public @Nullable Cursor origin() {
-        Venue venue = leaders.venue();
-        if (venue == null || !isReady() || group.partition >= venue.listing().partitions()) {
-            return null;
-        }
-        for (Origin origin : venue.placement().origins()) {
-            if (origin.partition() == group.partition) {
-                return new Cursor(origin.position(), origin.chain());
-            }
-        }
-        return Cursor.START;
-    }
-
-    @Override
     boolean tryToJoin() {
         Newcomer.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
         if (outcome == Newcomer.Outcome.WAITS) {
@@ -268,13 +279,16 @@ public final class FundsReplica extends Replica {
                 store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
             }
             // A partition that cannot divide yet would hold up every later venue.
-            boolean canDivide = leads() && sequencer != null && sequencer.isPastSplit();
+            boolean canDivide = sequencer != null
+                    && sequencer.isPastSplit()
+                    && (!group.host.mesh().spec().hasOrderLog() || leaders.leader(ClusterSpec.ORDER) != null);
             splitSteps.report(split, isLive() && (newcomer != null || canDivide));
         } else {
             boolean divided = sequencer != null
                     && isLive()
                     && sequencer.venue().ownership().partitions() > split.partition()
-                    && publisher.hasCommitted(sequencer.venue(), visible());
+                    && publisher.hasCommitted(sequencer.venue(), visible())
+                    && isOrdered(publisher.stamp());
             splitSteps.report(
                     split,
                     divided && splitSteps.isPastHeadStart(split, Stamp.micros(watermark()) - clock.micros(), nowNanos));
@@ -285,6 +299,11 @@ public final class FundsReplica extends Replica {
         Venue current = leading.venue();
         Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
         if (next == null || next.version() <= current.version()) {
+            return;
+        }
+        // Otherwise the death of that batch's partition would hold up this one's. The order log's own repair may need a
+        // venue.
+        if (group.partition > 0 && !isOrdered(leaders.venueStamp()) && !census.isMatchingStalled()) {
             return;
         }
         if (next.ownership().partitions() == current.ownership().partitions()) {
@@ -303,9 +322,56 @@ public final class FundsReplica extends Replica {
         stopLeading();
         Sequencer once = newSequencer();
         once.passStamp(leaders.venueStamp());
+        if (Objects.requireNonNull(state).handover() == null
+                && group.host.mesh().spec().hasOrderLog()) {
+            once.handOver();
+        }
         once.configure(next);
         once.close();
         announcer.update(group.term(), false, census.isShortOfDisk());
+    }
+
+    /** Whether the lanes are sure to get the batch with this stamp, of any partition, whichever partitions fail. */
+    private boolean isOrdered(long batchStamp) {
+        return Objects.requireNonNull(state).handover() == null
+                || orderWatch.receipt().covers(batchStamp);
+    }
+
+    /** See {@link OrderFounding}. */
+    private Encoder describeHandover() {
+        Encoder out = new Encoder(1);
+        if (log == null || state == null || state.venue() == null) {
+            return out;
+        }
+        boolean isFinal = state.handover() != null && state.position() <= visible();
+        boolean speaksForVenue = group.partition == 0
+                && consensus.leader() != null
+                && state.position() == log.log.end()
+                && group.host.mesh().spec().hasOrderLog();
+        return isFinal || speaksForVenue ? out.flag(state.handover() != null) : out;
+    }
+
+    private boolean owesHandover(AppliedState applied) {
+        return applied.handover() == null
+                && Objects.requireNonNull(applied.venue()).ownership().partitions() > 1
+                && group.host.mesh().spec().hasOrderLog();
+    }
+
+    /** An entry of its own, which the member applies as a follower would before it decides anything. */
+    private void appendHandover(Leader leader, ReplicatedLog led, Venue venue) {
+        Split split = venue.placement().pendingSplit();
+        // Only the two halves know that the lanes have met a fork.
+        boolean knowsFork = split != null && (split.from() == group.partition || split.partition() == group.partition);
+        BatchWriter entry = new BatchWriter(venue.listing().lanes())
+                .handOver(
+                        (knowsFork ? venue.ownership() : venue.listing()).partitions(),
+                        new Cursor(led.log.end(), led.log.endChain()));
+        append(entry, leader, led);
+    }
+
+    private void append(BatchWriter batch, Leader leader, ReplicatedLog led) {
+        Encoder entry = batch.finish(leader.epoch(), led.log.end() - led.commit());
+        led.append(Stamp.next(led.lastStamp(), clock.micros(), group.partition), new Decoder().wrap(entry));
     }
 
     private Sequencer newSequencer() {
@@ -316,6 +382,7 @@ public final class FundsReplica extends Replica {
                 Objects.requireNonNull(state),
                 census,
                 laneReaders,
+                orderWatch,
                 leaders,
                 clock);
     }

@@ -120,7 +120,7 @@ final class Newcomer {
         if (learner == null && applied) {
             // Only the state can tell whether a log that was found on disk ends with the fork.
             if (isDivided(state)) {
-                return begin(split, log);
+                return begin(split, log, state);
             }
             learnerOf = split.version();
             learner = new Learner(group.host.upstreams(), ServiceNames.funds(split.from()), donors(split), log);
@@ -146,7 +146,7 @@ final class Newcomer {
             // From the fork on no snapshot can stand in for the entries, and the archive may be switched off.
             from.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }
-        return isAtFork(log, state) ? begin(split, log) : Outcome.WAITS;
+        return isAtFork(log, state) ? begin(split, log, state) : Outcome.WAITS;
     }
 
     /** An earlier split of the same partition may lie between the snapshot and this one. */
@@ -199,10 +199,10 @@ final class Newcomer {
         return new Decoder().wrap(new BatchWriter(0).finish(Membership.ALL.epoch(Membership.term(forkEpoch) + 1), 0));
     }
 
-    private Outcome begin(Split split, ReplicatedLog log) {
+    private Outcome begin(Split split, ReplicatedLog log, AppliedState state) {
         steps.keepStart(new Origin(group.partition, log.log.end(), log.log.endChain()));
         log.append(
-                Split.firstStamp(log.lastStamp(), group.partition),
+                Split.firstStamp(log.lastStamp(), group.partition, state.handover() == null),
                 firstEntry(log.tail().epoch()));
         log.commitAll();
         log.log.flush();

@@ -66,7 +66,7 @@ public final class OfflineLog {
     /** For a log that ends with a fork: adds the entry with which the new partition's members began. */
     public void beginPartition(int partition) {
         log.append(
-                Split.firstStamp(state.stamp(), partition),
+                Split.firstStamp(state.stamp(), partition, state.handover() == null),
                 Newcomer.firstEntry(state.capture().header().epoch()));
     }
 

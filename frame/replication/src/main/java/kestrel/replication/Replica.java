@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import kestrel.log.Archive;
+import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Restored;
@@ -14,17 +15,19 @@ import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.pipeline.stream.Source;
+import kestrel.pipeline.stream.StreamSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.History;
+import kestrel.protocol.Origin;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
@@ -120,9 +123,18 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
             // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(
-                    new Encoder().i64(log != null && hasJoined() && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
+            answer.accept(describeEnd(log != null && hasJoined() && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
         });
+    }
+
+    /** The answer to {@link MessageType#ASK_LAST_STAMP}. */
+    Encoder describeEnd(long lastSlicesStamp) {
+        return new Encoder().i64(lastSlicesStamp);
+    }
+
+    /** Its partition's number, or {@link ClusterSpec#ORDER}. */
+    public int partition() {
+        return group.partition;
     }
 
     /** Runs the machine. */
@@ -133,8 +145,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     /** Whether it has been elected, and decides what the log holds. */
     public abstract boolean leads();
 
-    /** For a member that has been elected, in each turn before the log is sent to the followers. */
-    abstract void lead(Leader leader, ReplicatedLog led, long nowNanos);
+    /** For a member that has been elected, in each turn before the log is sent to the followers. Returns whether it could do more at once. */
+    abstract boolean lead(Leader leader, ReplicatedLog led, long nowNanos);
 
     /** The part of a leader's turn that no request waits for. Returns when the next is due. */
     abstract long workAsLeader(long nowNanos);
@@ -188,9 +200,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         return group.isRefilling() || store.needsSnapshot();
     }
 
-    /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
-    public abstract long history();
-
     /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. One
      * that is only waiting to be stopped has its lease to say so. */
     public boolean counts() {
@@ -221,7 +230,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         long deadline = hasJoined() || tryToJoin() ? consensus.step(nowNanos) : Agent.IDLE;
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
-            lead(leader, log, nowNanos);
+            deadline = lead(leader, log, nowNanos) ? nowNanos : deadline;
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log.log.flush();
         }
@@ -240,7 +249,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), isFlooded()));
         }
         census.setMatchingStalled(triage.isMatchingStalled());
-        announcer.setStalled(triage.isMatchingStalled());
+        announcer.setStalled(triage.lacksPartition());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
             relocations.save();
@@ -304,6 +313,10 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean narrow(long stamp, Decoder payload, int lane) {
+        if (lane == StreamSpec.SLICES) {
+            BatchReader.dropBody(payload);
+            return true;
+        }
         return directories.narrow(stamp, payload, lane);
     }
 
@@ -378,6 +391,22 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     @Override
     public long finalPosition() {
         return visible();
+    }
+
+    @Override
+    public @Nullable Cursor origin() {
+        Venue venue = leaders.venue();
+        if (venue == null
+                || !isReady()
+                || (group.partition >= venue.listing().partitions() && group.partition != ClusterSpec.ORDER)) {
+            return null;
+        }
+        for (Origin origin : venue.placement().origins()) {
+            if (origin.partition() == group.partition) {
+                return new Cursor(origin.position(), origin.chain());
+            }
+        }
+        return Cursor.START;
     }
 
     @Override

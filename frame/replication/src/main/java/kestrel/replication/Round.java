@@ -43,6 +43,9 @@ final class Round {
     long doubtMicros;
     long stampFloor;
     long committedStamp;
+    /** Null unless the lanes read the order log. */
+    @Nullable
+    OrderReceipt receipt;
     /** Whether long replies must leave this round to the requests. */
     boolean hurried;
 

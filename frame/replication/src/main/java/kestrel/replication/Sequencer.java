@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import kestrel.log.Cursor;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
@@ -23,6 +24,7 @@ import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's side of its machine. It queues requests and feedback, gives them to the {@link Decider} in {@link Round}s, says
@@ -65,6 +67,10 @@ final class Sequencer {
     private final Decider decider;
     private final Feedback feedback;
     private final ToldResults told;
+    private final OrderWatch orderWatch;
+    /** Null while the lanes read this log themselves. */
+    private final @Nullable Cursor handover;
+
     private final Thrift thrift;
     private final VenueEcho echo;
     private final Rations rations = new Rations();
@@ -97,6 +103,10 @@ final class Sequencer {
     /** The next stamp must exceed this one, of another partition. */
     private long floor;
 
+    /** Of the last receipt that the machine has worked with, and whether a client may be waiting for the next. */
+    private long receiptStamp;
+
+    private boolean awaitsReceipt;
     private long demand;
     private boolean demandUnsent;
     private long lossProvedAfter = Long.MAX_VALUE;
@@ -108,6 +118,7 @@ final class Sequencer {
             AppliedState state,
             Census census,
             LaneReaders laneReaders,
+            OrderWatch orderWatch,
             Leaders leaders,
             VenueClock clock) {
         this.group = group;
@@ -118,6 +129,9 @@ final class Sequencer {
         this.leaders = leaders;
         this.clock = clock;
         partner = group.partner;
+        this.orderWatch = orderWatch;
+        orderWatch.askAfresh();
+        handover = state.handover();
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
         thrift = new Thrift(log.log.end(), group.host.platform().nanos());
@@ -129,6 +143,7 @@ final class Sequencer {
         feedback = new Feedback(group, wiring, state, lastStamp);
         told = new ToldResults(group, laneReaders, lastStamp);
         decider = new Decider(
+                group.partition,
                 state,
                 census.heapCensus(),
                 group.host::countDenial,
@@ -183,6 +198,11 @@ final class Sequencer {
         }
     }
 
+    /** For a venue's only partition, ahead of its fork and in the same batch. This leadership must end with it. */
+    void handOver() {
+        decider.handOver(1, state.handOver());
+    }
+
     /** Does nothing if the machine has meanwhile reached that version by itself. */
     void configure(Venue venue) {
         finishAllRounds();
@@ -212,7 +232,11 @@ final class Sequencer {
             sendOff(false, nowNanos);
         }
         replies.release(log.commit());
-        sendDemand();
+        if (handover == null) {
+            sendDemand();
+        } else {
+            orderWatch.ask(group.term(), handover);
+        }
         echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
     }
 
@@ -231,7 +255,7 @@ final class Sequencer {
         if (isRationed && nowNanos >= rations.dueAtNanos()) {
             serveRations(nowNanos);
         }
-        told.step(nowNanos, census.isMatchingStalled() ? demand : 0, lastStamp);
+        told.step(nowNanos, census.isMatchingStalled() && handover == null ? demand : 0, lastStamp);
         feedMachine(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log.commitStamp());
@@ -262,6 +286,9 @@ final class Sequencer {
     }
 
     private void feedMachine(long nowNanos) {
+        if (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp) {
+            workAt = Math.min(workAt, nowNanos);
+        }
         if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
             return;
         }
@@ -270,7 +297,9 @@ final class Sequencer {
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
         boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
-        if (census.isMatchingStalled()) {
+        if (handover != null) {
+            passStamp(feedback.waitingStamp());
+        } else if (census.isMatchingStalled()) {
             told.report(feedback, filling);
         }
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
@@ -386,6 +415,7 @@ final class Sequencer {
         filling = unused.isEmpty() ? new Round() : unused.pop();
         Task kind = round.inputs.size() >= LARGE_ROUND_BYTES ? Task.LARGE : works ? Task.SMALL : Task.TRIVIAL;
         round.works = works;
+        receiptStamp = works ? orderWatch.receipt().stamp() : receiptStamp;
         round.nowNanos = nowNanos;
         round.stamp = Round.NO_SEAL;
         if (!works || nowNanos >= sealAt()) {
@@ -407,6 +437,7 @@ final class Sequencer {
         round.doubtMicros = clock.doubtMicros();
         round.stampFloor = Math.max(floor, lastStamp);
         round.committedStamp = log.commitStamp();
+        round.receipt = handover == null ? null : orderWatch.receipt();
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
@@ -442,6 +473,7 @@ final class Sequencer {
                 awaited |= round.openIsAwaited;
                 decidedBytes = round.openBytes;
             }
+            awaitsReceipt = round.works ? round.awaitsFeedback : awaitsReceipt;
             if (round.awaitsFeedback) {
                 feedback.hurry(log.commitStamp());
             }

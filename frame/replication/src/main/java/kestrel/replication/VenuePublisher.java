@@ -27,6 +27,11 @@ final class VenuePublisher {
         version = -1;
     }
 
+    /** At or after that of the batch which logged the latest version. */
+    long stamp() {
+        return stamp;
+    }
+
     boolean hasCommitted(Venue venue, long commit) {
         return venue.version() == version && commit >= position;
     }

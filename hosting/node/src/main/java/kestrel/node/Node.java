@@ -32,6 +32,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
+import kestrel.replication.OrderMachine;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +117,11 @@ public final class Node implements Agent {
     public static void init(ClusterSpec spec, String name, Disk disk, Venue venue, long wallMicros) {
         int partition = spec.process(name).partition();
         Folder folder = new Folder(disk, Store.logPath(ServiceNames.funds(partition)), spec.id());
-        Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+        if (partition == ClusterSpec.ORDER) {
+            OrderMachine.begin(folder);
+        } else {
+            Genesis.write(folder, Machines.funds(new Memory(), partition), partition, venue, wallMicros);
+        }
         adopt(spec, History.UNKNOWN, disk);
     }
 

@@ -137,7 +137,7 @@ final class Provenance implements Agent {
         ProcessSpec self = mesh.spec().process(mesh.self());
         if (self.role() != Role.FUNDS) {
             onExamined(Twins.savedVenue(data.top));
-        } else if (data.holdsServices()) {
+        } else if (data.holdsServices() && !self.keepsOrderLog()) {
             examineFunds(self.partition());
         } else {
             onExamined(null);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import kestrel.history.BatchFinder;
 import kestrel.history.Historian;
 import kestrel.log.Archive;
@@ -27,6 +28,7 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -38,6 +40,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Venue;
 import kestrel.replication.FundsReplica;
+import kestrel.replication.OrderReplica;
 import kestrel.replication.Replica;
 import kestrel.replication.watch.Fence;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +84,18 @@ final class Services implements Agent {
         if (funds) {
             Archive archive = Archive.ofTail(archived, mesh.self());
             historian = new Historian(host, archive, index);
-            replica = new FundsReplica(
-                    host,
-                    leaders,
-                    condition,
-                    new Fence(host, archiveDisk, data.filedHistory),
-                    partition,
-                    memory -> Machines.funds(memory, partition, host.platform().heapBytes(), host.tuning(), errands),
-                    archive);
+            Fence fence = new Fence(host, archiveDisk, data.filedHistory);
+            replica = process.keepsOrderLog()
+                    ? new OrderReplica(host, leaders, condition, fence, archive)
+                    : new FundsReplica(
+                            host,
+                            leaders,
+                            condition,
+                            fence,
+                            partition,
+                            memory -> Machines.funds(
+                                    memory, partition, host.platform().heapBytes(), host.tuning(), errands),
+                            archive);
             twins = null;
         } else {
             replica = null;
@@ -102,10 +109,10 @@ final class Services implements Agent {
     }
 
     Testimony testimony() {
-        if (replica == null || replica.isRefilling()) {
+        if (!(replica instanceof FundsReplica funds) || funds.isRefilling()) {
             return Testimony.NONE;
         }
-        long history = replica.history();
+        long history = funds.history();
         return history == History.UNKNOWN ? Testimony.PENDING : new Testimony(Testimony.Kind.SURE, history);
     }
 
@@ -189,6 +196,10 @@ final class Services implements Agent {
         return Math.min(Math.min(deadline, healthAt), host.snapshot(nowNanos));
     }
 
+    private boolean isLed(int group) {
+        return leaders.leader(group) != null || (replica != null && replica.leads() && replica.partition() == group);
+    }
+
     private void reportHealth() {
         if (replica != null && !notedLive && isLive()) {
             notedLive = true;
@@ -201,8 +212,8 @@ final class Services implements Agent {
         condition.setDiskFull(low && !diskShort);
         Venue venue = leaders.venue();
         host.setStalled(venue == null
-                || leaders.led() + (replica != null && replica.leads() ? 1 : 0)
-                        < venue.listing().partitions());
+                || !IntStream.range(0, venue.listing().partitions()).allMatch(this::isLed)
+                || (venue.listing().partitions() > 1 && host.mesh().spec().hasOrderLog() && !isLed(ClusterSpec.ORDER)));
         Health now = twins == null
                 ? new Health(diskShort, List.of(), List.of(), false, condition.sickness())
                 : new Health(

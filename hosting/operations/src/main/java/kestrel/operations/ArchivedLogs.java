@@ -155,7 +155,7 @@ final class ArchivedLogs {
         }
         for (var next = forks.firstEntry(); next != null; next = forks.higherEntry(next.getKey())) {
             Fork fork = next.getValue();
-            long first = Split.firstStamp(fork.stamp, fork.partition);
+            long first = Split.firstStamp(fork.stamp, fork.partition, true);
             stretches.put(fork.partition, follow(fork.partition, fork.end, first, transferLane, forks));
         }
         NavigableSet<Long> histories = new TreeSet<>(List.of(History.UNKNOWN, history));

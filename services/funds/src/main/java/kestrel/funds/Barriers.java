@@ -127,7 +127,9 @@ public final class Barriers {
 
     public final class Barrier {
         final long batch;
+        private final long floor = context.stampFloor();
         private long stamp = Long.MAX_VALUE;
+        private long laneStamp = LeaderContext.NOT_ORDERED;
         private long @Nullable [] sent;
         private boolean watermarkRequested;
 
@@ -163,6 +165,18 @@ public final class Barriers {
             return waitFor(Listing.FEE_ACCOUNT);
         }
 
+        /** For a barrier that a wait for all has passed: no entry of any lane that had been told before it has a later stamp. */
+        public long toldStamp() {
+            return isAlone() ? floor : laneStamp();
+        }
+
+        private long laneStamp() {
+            if (laneStamp == LeaderContext.NOT_ORDERED) {
+                laneStamp = context.laneStamp(stamp);
+            }
+            return laneStamp;
+        }
+
         private void seal(long batchStamp) {
             stamp = batchStamp;
             sent = new long[state.listing().shards()];
@@ -171,7 +185,7 @@ public final class Barriers {
 
         private boolean isClear(int shard) {
             // The watermark alone would not do, since a shard that is set aside passes stamps without answering.
-            return isAnswered(shard) && (isAlone() || (shard < watermarks.length && watermarks[shard] >= stamp));
+            return isAnswered(shard) && (isAlone() || (shard < watermarks.length && watermarks[shard] >= laneStamp()));
         }
 
         private boolean isAnswered(int shard) {

@@ -164,11 +164,7 @@ final class FundsLeader implements Leadership {
                 case Call.ListOrders list ->
                     limited(caller, envelope, list.callId(), () -> reads.listOrders(caller, list));
                 case Call.ReadProgress read ->
-                    limited(
-                            caller,
-                            envelope,
-                            read.callId(),
-                            () -> reads.readProgress(caller, read, context.stampFloor()));
+                    limited(caller, envelope, read.callId(), () -> reads.readProgress(caller, read));
                 case Call.ReadPlaces(long callId) ->
                     limited(
                             caller,
@@ -230,6 +226,11 @@ final class FundsLeader implements Leadership {
     @Override
     public void onToldResults(long stamp, BitSet shards) {
         barriers.onToldResults(stamp, shards);
+        waiters.wake();
+    }
+
+    @Override
+    public void onOrdered() {
         waiters.wake();
     }
 

@@ -9,7 +9,7 @@ import kestrel.state.DerivedMachine;
 public final class TransferLane implements DerivedMachine {
     @Override
     public void apply(int source, long stamp, Decoder in, Encoder out) {
-        if (SliceReader.forkedPartition(in) == SliceReader.NO_FORK) {
+        if (!SliceReader.isMarker(in)) {
             out.raw(in);
         }
     }

@@ -12,6 +12,7 @@ import kestrel.matching.WorkBudget;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Upstreams;
@@ -38,7 +39,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
     static Blueprint draw(Scenario scenario, Allowance allowance, RandomGenerator random) {
         List<ProcessSpec> processes = new ArrayList<>();
         for (int partition = 0; partition < scenario.partitions(); partition++) {
-            add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
+            addMembers(processes, partition);
         }
         List<String> matching = add(processes, "matching", Role.MATCHING, scenario.matchingProcesses(), 0);
         List<String> settlement = add(processes, "settlement", Role.SETTLEMENT, Scenario.SETTLEMENT_PROCESSES, 0);
@@ -59,6 +60,16 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         return new Blueprint(
                 new ClusterSpec(id, SECRET, processes, tuning),
                 new Venue(1, drawListing(scenario, random), keys, new Placement(twins)));
+    }
+
+    Blueprint withOrderLog() {
+        List<ProcessSpec> processes = new ArrayList<>(spec.processes());
+        addMembers(processes, ClusterSpec.ORDER);
+        return new Blueprint(new ClusterSpec(spec.id(), SECRET, processes, spec.tuning()), venue);
+    }
+
+    static void addMembers(List<ProcessSpec> processes, int group) {
+        add(processes, ServiceNames.funds(group), Role.FUNDS, ClusterSpec.MEMBERS, group);
     }
 
     /** Gives half of the pairs guards that the traffic runs into. It draws from a stream of its own. */

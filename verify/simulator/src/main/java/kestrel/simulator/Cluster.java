@@ -13,7 +13,6 @@ import kestrel.node.Node;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
-import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Rulebook;
@@ -68,9 +67,17 @@ final class Cluster {
 
     /** Three machines for the next funds partition, with empty disks. Only they have it in their cluster file. */
     List<ProcessSpec> addMembers() {
-        int partition = latest.partitions();
+        return addMembers(latest.partitions());
+    }
+
+    /** The same for the order log, unless it has its members already. */
+    List<ProcessSpec> addOrderMembers() {
+        return latest.hasOrderLog() ? List.of() : addMembers(ClusterSpec.ORDER);
+    }
+
+    private List<ProcessSpec> addMembers(int partition) {
         List<ProcessSpec> processes = new ArrayList<>(latest.processes());
-        Blueprint.add(processes, "funds-" + partition, Role.FUNDS, ClusterSpec.MEMBERS, partition);
+        Blueprint.addMembers(processes, partition);
         latest = new ClusterSpec(
                 latest.id(),
                 latest.secret(),
@@ -92,8 +99,7 @@ final class Cluster {
         List<Copy> copies = new ArrayList<>();
         Wiring wiring = wiring();
         machines.stream()
-                .filter(machine -> machine.isFunds()
-                        && machine.process.partition() < wiring.spec().partitions())
+                .filter(machine -> machine.isFunds() && wiring.spec().groups().contains(machine.process.partition()))
                 .forEach(member -> copies.add(new Copy(ServiceNames.funds(member.process.partition()), member)));
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             for (String twin : wiring.twins(index)) {

@@ -11,6 +11,7 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.CallOffPartition;
+import kestrel.protocol.operate.Enrol;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.World;
@@ -27,10 +28,12 @@ final class Grower {
     private final Treasurer treasurer;
     private final RandomGenerator random;
     private final List<AddPartition> wanted = new ArrayList<>();
+    private final List<ProcessSpec> orderMembers;
     private boolean stormy = true;
 
     /** It draws from a stream of its own. Call it before anything else looks at the cluster's machines. */
-    Grower(long seed, World world, Cluster cluster, Treasurer treasurer) {
+    Grower(long seed, World world, Cluster cluster, Treasurer treasurer, boolean ordered) {
+        orderMembers = ordered ? cluster.addOrderMembers() : List.of();
         this.world = world;
         this.cluster = cluster;
         this.treasurer = treasurer;
@@ -64,7 +67,12 @@ final class Grower {
         if (stormy && random.nextInt(4) == 0) {
             operate(new SetIsolated(random.nextInt(venue.listing().shards()), random.nextInt(3) > 0));
         } else if (pending == null && !isDone()) {
-            operate(wanted.get(venue.listing().partitions() - wanted.getFirst().added()));
+            operate(orderMembers.stream()
+                    .filter(member -> !venue.placement().names(member.name()))
+                    .findFirst()
+                    .<Operation>map(member -> new Enrol(member.enrolment()))
+                    .orElse(wanted.get(
+                            venue.listing().partitions() - wanted.getFirst().added())));
         } else if (pending != null && stormy && random.nextInt(6) == 0) {
             operate(new CallOffPartition(pending.partition()));
         } else if (stormy || !isDone()) {

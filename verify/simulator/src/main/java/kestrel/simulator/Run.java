@@ -89,6 +89,17 @@ public final class Run {
             Plot plot,
             @Nullable PreviousRelease previous,
             @Nullable Trace trace) {
+        this(seed, machines, controls, plot, previous, false, trace);
+    }
+
+    private Run(
+            long seed,
+            int machines,
+            Controls controls,
+            Plot plot,
+            @Nullable PreviousRelease previous,
+            boolean ordered,
+            @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -108,7 +119,8 @@ public final class Run {
         if (scenario.tuning().get(Setting.RELAYS) > 0) {
             world.network().pace(SMALL_MACHINES_ROUND_TRIP);
         }
-        Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
+        Blueprint drawn = Blueprint.draw(scenario, controls.allowance(), random);
+        Blueprint spread = ordered && scenario.partitions() > 1 ? drawn.withOrderLog() : drawn;
         Blueprint plain = plot.oneHost() ? spread.onOneHost() : spread;
         Blueprint guarded = controls.used() ? plain.withProtection() : plain;
         Blueprint blueprint = controls.auctions() ? guarded.withBreakers() : guarded;
@@ -124,7 +136,7 @@ public final class Run {
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
         treasurer = new Treasurer(world, scenario, blueprint, evidence);
-        grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
+        grower = plot.grows() ? new Grower(seed, world, cluster, treasurer, ordered) : null;
         upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
@@ -171,6 +183,11 @@ public final class Run {
         Run run = new Run(seed, 0, Controls.draw(seed), new Plot(false, seed % 2 != 0, drill, false, List.of()), trace);
         run.stormless = true;
         return run.play();
+    }
+
+    /** As {@link #forSeed}, but several partitions have an order log. */
+    public static Result withOrderLog(long seed, @Nullable Trace trace) {
+        return new Run(seed, 0, Controls.draw(seed), Plot.draw(seed, 0), null, true, trace).play();
     }
 
     static Result ofPlot(long seed, Plot plot, @Nullable Trace trace) {
@@ -324,7 +341,7 @@ public final class Run {
     private void loseMachines() {
         world.runFor(scenario.time(Setting.REPLACE_TWIN_MS).plusSeconds(2));
         recover();
-        for (int partition = 0; partition < cluster.wiring().partitions(); partition++) {
+        for (int partition : cluster.wiring().groups()) {
             Dice.pick(random, cluster.holders(ServiceNames.funds(partition))).destroy();
         }
         List<Copy> twins = cluster.copies().stream()

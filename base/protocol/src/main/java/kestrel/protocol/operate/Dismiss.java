@@ -32,10 +32,12 @@ public record Dismiss(String process) implements Operation {
         Placement placement = venue.placement();
         Declined.unless(!placement.holdsTwin(process), process + " still holds twins");
         List<Enrolment> enrolled = new ArrayList<>(placement.enrolled());
+        boolean needsOrderLog = venue.listing().partitions() > 1 || placement.pendingSplit() != null;
         Declined.unless(
                 enrolled.stream()
-                        .noneMatch(known ->
-                                known.name().equals(process) && known.role().equals("funds")),
+                        .noneMatch(known -> known.name().equals(process)
+                                && known.isMember()
+                                && (needsOrderLog || !known.role().equals(Enrolment.ORDER_ROLE))),
                 "a funds member can be replaced, but not removed");
         enrolled.removeIf(known -> known.name().equals(process));
         return venue.withPlacement(placement.withEnrolled(enrolled));

@@ -4,12 +4,13 @@ import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 
 /**
  * Tells the funds members of a finished backup, so that they archive what follows it.
  *
- * @param ends where it leaves each partition's log
+ * @param ends where it leaves each partition's log. If it has an order log, a zero and the end of that follow
  */
 public record NoteBackup(List<Long> ends) implements Operation {
     static NoteBackup read(Decoder in) {
@@ -29,7 +30,8 @@ public record NoteBackup(List<Long> ends) implements Operation {
     @Override
     public Venue applyTo(Venue venue) {
         Declined.unless(
-                ends.size() == venue.listing().partitions() && ends.stream().allMatch(end -> end >= 0),
+                Placement.partitionsEnds(ends).size() == venue.listing().partitions()
+                        && ends.stream().allMatch(end -> end >= 0),
                 "a backup has one position for each funds partition");
         return venue.withPlacement(venue.placement().withBackup(ends));
     }

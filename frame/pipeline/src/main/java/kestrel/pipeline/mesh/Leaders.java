@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Enrolment;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leaders {
     private final Map<Link, Member> members = new LinkedHashMap<>();
     private Partition[] partitions = {};
+    private @Nullable Partition orderLog;
     private final Mesh mesh;
     private @Nullable Venue venue;
     private long venueStamp;
@@ -70,9 +72,12 @@ public final class Leaders {
         mesh.on(MessageType.VENUE, (_, message) -> offer(message.i64(), Venue.read(message)));
     }
 
-    /** The open link to the partition's leader, or null while none is known. */
+    /** The open link to the leader of a partition or of the order log, or null while none is known. */
     public @Nullable Link leader(int partition) {
-        return partition < partitions.length ? partitions[partition].leader : null;
+        Partition watched = partition == ClusterSpec.ORDER
+                ? orderLog
+                : partition < partitions.length ? partitions[partition] : null;
+        return watched == null ? null : watched.leader;
     }
 
     /** How many it watches. One that is being added counts. */
@@ -93,18 +98,9 @@ public final class Leaders {
         }
     }
 
-    /** How many partitions have another process as their leader. */
-    public int led() {
-        int count = 0;
-        for (Partition partition : partitions) {
-            count += partition.leader == null ? 0 : 1;
-        }
-        return count;
-    }
-
     /** Changes whenever messages sent to the partition's leader may have been lost: a new link, member or term. */
     public long tenure(int partition) {
-        return partitions[partition].tenure;
+        return group(partition).tenure;
     }
 
     /** The partition of the member at the other end of a link that this process dialled, or -1. */
@@ -159,6 +155,9 @@ public final class Leaders {
             venue = committed;
             venueStamp = stamp;
             venueListener.run();
+        } else if (!ended && venue != null && committed.version() == venue.version()) {
+            // The earliest is the likeliest to have been ordered, whichever partition fails.
+            venueStamp = Math.min(venueStamp, stamp);
         }
     }
 
@@ -216,18 +215,30 @@ public final class Leaders {
         return members.keySet();
     }
 
+    private Partition group(int number) {
+        return number == ClusterSpec.ORDER ? Objects.requireNonNull(orderLog) : partitions[number];
+    }
+
     private void watchNewPartitions() {
         while (partitions.length < mesh.spec().partitions()) {
             int added = partitions.length;
             partitions = Arrays.copyOf(partitions, added + 1);
             partitions[added] = new Partition();
-            for (String name : mesh.spec().members(added)) {
-                if (!name.equals(mesh.self())) {
-                    Link link = mesh.link(name);
-                    members.put(link, new Member(added));
-                    if (link.isOpen()) {
-                        onLinkChange(link);
-                    }
+            watch(added);
+        }
+        if (orderLog == null && mesh.spec().hasOrderLog()) {
+            orderLog = new Partition();
+            watch(ClusterSpec.ORDER);
+        }
+    }
+
+    private void watch(int group) {
+        for (String name : mesh.spec().members(group)) {
+            if (!name.equals(mesh.self())) {
+                Link link = mesh.link(name);
+                members.put(link, new Member(group));
+                if (link.isOpen()) {
+                    onLinkChange(link);
                 }
             }
         }
@@ -264,7 +275,7 @@ public final class Leaders {
                 shortOfDisk = member.shortOfDisk;
             }
         }
-        Partition partition = partitions[index];
+        Partition partition = group(index);
         if (term != partition.term) {
             partition.tenure++;
         }

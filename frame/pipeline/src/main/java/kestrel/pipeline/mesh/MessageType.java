@@ -102,5 +102,11 @@ public enum MessageType {
     /** Asks how far the shards' logs have ever reached in a process, or in all that a funds member has fed. */
     ASK_RESULTS_END,
     /** From a partition's leader to the first one's: its partition, and the version of the venue that it has committed. */
-    VENUE_TAKEN
+    VENUE_TAKEN,
+    /** From a partition's leader to the order log's: its partition, and where in its log the lanes were handed over. */
+    ORDER_SOURCE,
+    /** Asks a funds member whether its partition has handed over to the order log. It says nothing unless it is sure. */
+    ASK_HANDOVER,
+    /** Back on that link, from then on: how far the order log has committed each partition's batches. */
+    ORDERED
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import kestrel.platform.Tls;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
@@ -23,6 +24,9 @@ public record ClusterSpec(
         Tuning tuning,
         @Nullable Tls tls) {
     public static final int MEMBERS = 3;
+
+    /** In place of a partition's number, for the <em>group</em> of three that keeps the order log. */
+    public static final int ORDER = 255;
 
     public ClusterSpec {
         processes = List.copyOf(processes);
@@ -64,7 +68,7 @@ public record ClusterSpec(
         for (Enrolment enrolment : placement.enrolled()) {
             ProcessSpec known = byName.get(enrolment.name());
             ProcessSpec process = ProcessSpec.of(enrolment);
-            if (known == null && process.role() != Role.FUNDS) {
+            if (known == null && (process.role() != Role.FUNDS || process.keepsOrderLog())) {
                 byName.put(process.name(), process);
             } else if (known != null && known.role() == process.role() && !enrolment.onlyIfMissing()) {
                 byName.put(process.name(), known.movedTo(process.address(), process.zone()));
@@ -98,7 +102,23 @@ public record ClusterSpec(
         return partitions(processes);
     }
 
-    /** The names of a funds partition's members. */
+    /** Whether it has the members of an order log. */
+    public boolean hasOrderLog() {
+        return members(ORDER).size() == MEMBERS;
+    }
+
+    /** The partitions, and then the order log if it has members. */
+    public List<Integer> groups() {
+        return groups(partitions(), hasOrderLog());
+    }
+
+    static List<Integer> groups(int partitions, boolean withOrderLog) {
+        return IntStream.concat(IntStream.range(0, partitions), withOrderLog ? IntStream.of(ORDER) : IntStream.empty())
+                .boxed()
+                .toList();
+    }
+
+    /** The names of the members of a funds partition, or of {@link #ORDER}. */
     public List<String> members(int partition) {
         return members(processes, partition);
     }
@@ -110,7 +130,7 @@ public record ClusterSpec(
 
     private static int partitions(List<ProcessSpec> processes) {
         return processes.stream()
-                .filter(process -> process.role() == Role.FUNDS)
+                .filter(process -> process.role() == Role.FUNDS && !process.keepsOrderLog())
                 .mapToInt(process -> process.partition() + 1)
                 .max()
                 .orElse(0);

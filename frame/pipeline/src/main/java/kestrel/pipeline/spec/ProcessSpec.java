@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One process of a cluster.
  *
  * @param address where it listens for other processes and for tools
- * @param partition for a funds member, its partition
+ * @param partition for a funds member, its partition or {@link ClusterSpec#ORDER}
  * @param clientAddress for a gateway, where it listens for clients
  * @param zone names the machines that may fail together with this one
  */
@@ -33,6 +33,15 @@ public record ProcessSpec(
     /** A process whose host is a zone of its own. */
     public ProcessSpec(String name, Role role, Address address, int partition, @Nullable Address clientAddress) {
         this(name, role, address, partition, clientAddress, address.host());
+    }
+
+    public boolean keepsOrderLog() {
+        return partition == ClusterSpec.ORDER;
+    }
+
+    /** Its role as operators know it. */
+    public String roleName() {
+        return keepsOrderLog() ? Enrolment.ORDER_ROLE : Words.of(role);
     }
 
     /** Every address that it listens on. */
@@ -65,11 +74,12 @@ public record ProcessSpec(
     }
 
     public static ProcessSpec of(Enrolment enrolment) {
+        boolean orders = enrolment.role().equals(Enrolment.ORDER_ROLE);
         return new ProcessSpec(
                 enrolment.name(),
-                Role.valueOf(enrolment.role().toUpperCase(Locale.ROOT)),
+                orders ? Role.FUNDS : Role.valueOf(enrolment.role().toUpperCase(Locale.ROOT)),
                 new Address(enrolment.host(), enrolment.port()),
-                0,
+                orders ? ClusterSpec.ORDER : 0,
                 enrolment.clientPort() == 0 ? null : new Address(enrolment.host(), enrolment.clientPort()),
                 enrolment.zone());
     }
@@ -81,7 +91,7 @@ public record ProcessSpec(
     public Enrolment enrolment() {
         return new Enrolment(
                 name,
-                Words.of(role),
+                roleName(),
                 address.host(),
                 address.port(),
                 clientAddress == null ? 0 : clientAddress.port(),

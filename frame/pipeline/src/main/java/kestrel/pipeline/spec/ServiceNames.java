@@ -4,11 +4,12 @@ package kestrel.pipeline.spec;
 public final class ServiceNames {
     public static final String SETTLEMENT = "settlement";
     public static final String TRANSFERS = "transfers";
+    public static final String ORDER = "funds-order";
 
     private ServiceNames() {}
 
     public static String funds(int partition) {
-        return "funds-" + partition;
+        return partition == ClusterSpec.ORDER ? ORDER : "funds-" + partition;
     }
 
     public static boolean isFunds(String service) {
@@ -30,7 +31,10 @@ public final class ServiceNames {
 
     /** Tells a service's folder from whatever else lies beside it. */
     public static boolean isService(String name) {
-        return name.matches("(funds|shard)-[0-9]+") || name.equals(TRANSFERS) || name.equals(SETTLEMENT);
+        return name.matches("(funds|shard)-[0-9]+")
+                || name.equals(ORDER)
+                || name.equals(TRANSFERS)
+                || name.equals(SETTLEMENT);
     }
 
     /** One twin, as a consumer that holds back the trimming of its upstream. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.SnapshotHeader;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Suppliers;
 import kestrel.pipeline.stream.Upstreams;
@@ -14,6 +15,9 @@ import kestrel.protocol.Venue;
 /** Who consumes what. The whole chain is here: funds, then the lanes, then settlement, with feedback to funds. */
 public record Wiring(ClusterSpec spec, Venue venue) {
     private static final long MARK_NANOS = 200_000;
+
+    /** Only reads and settlement wait for the order log's progress. */
+    private static final long ORDER_PROGRESS_NANOS = 1_000_000;
 
     /** On one host, packets from this many processes cost a consumer little. */
     private static final int FEW_SUPPLIERS = 8;
@@ -37,6 +41,16 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         return venue.ownership().partitions();
     }
 
+    /** A venue of one partition has none, even if its cluster has the members for one. */
+    public boolean hasOrderLog() {
+        return partitions() > 1 && spec.hasOrderLog();
+    }
+
+    /** The replicated logs: the listed partitions, and then any {@link ClusterSpec#ORDER}. */
+    public List<Integer> groups() {
+        return ClusterSpec.groups(venue.listing().partitions(), hasOrderLog());
+    }
+
     public String service(int index) {
         return ServiceNames.derived(index, shards());
     }
@@ -49,7 +63,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         return index == venue.placement().settlementIndex();
     }
 
-    /** The upstream logs of a derived service: the funds partitions for a lane, and the lanes for settlement. */
+    /** The upstream logs of a derived service: the {@link #groups} for a lane, and the lanes for settlement. */
     public List<Input> inputs(int index, String process) {
         if (isSettlement(index)) {
             int turn = spec.processes().indexOf(spec.process(process));
@@ -62,9 +76,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
                     })
                     .toList();
         }
-        return IntStream.range(0, venue.listing().partitions())
-                .mapToObj(partition -> fundsInput(index, process, partition))
-                .toList();
+        return groups().stream().map(group -> fundsInput(index, process, group)).toList();
     }
 
     /** A lane's slices of one funds log. It has no copies if this venue is too old to know of the partition. */
@@ -73,8 +85,19 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         boolean several = partitions() > 1 || venue.placement().pendingSplit() != null;
         long progress = several ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         return new Input(
-                new StreamSpec(ServiceNames.funds(partition), lane, 0, progress),
+                new StreamSpec(
+                        ServiceNames.funds(partition),
+                        lane,
+                        0,
+                        partition == ClusterSpec.ORDER ? ORDER_PROGRESS_NANOS : progress),
                 members(partition, spec.processes().indexOf(spec.process(process))));
+    }
+
+    /** What the order log's leader follows of a partition. */
+    public Input orderInput(int partition) {
+        return new Input(
+                new StreamSpec(ServiceNames.funds(partition), StreamSpec.SLICES, 0, StreamSpec.TIP_NANOS),
+                members(partition, partition));
     }
 
     /** How many inputs a service has from its start. A lane meets each later funds log at the entry where that forks. */
@@ -87,6 +110,12 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** For tools: where a snapshot leaves one of its {@link #inputs}, which may be a funds log that forked after it. */
     public Cursor inputCursor(int index, SnapshotHeader header, int input) {
+        boolean ofOrderLog = !isSettlement(index) && input == venue.listing().partitions();
+        if (LaneCursors.isOrdered(header)) {
+            return ofOrderLog ? header.inputs().getLast() : LaneCursors.HANDED_OVER;
+        } else if (ofOrderLog) {
+            return Cursor.START;
+        }
         Split split = isSettlement(index) ? null : venue.placement().split(input);
         return split != null && header.input(input).position() < split.start().position()
                 ? new Cursor(split.start().position(), split.start().chain())
@@ -165,10 +194,14 @@ public record Wiring(ClusterSpec spec, Venue venue) {
         return ServiceNames.funds(partition) + "/" + partitions();
     }
 
-    /** Those who pin a funds log: the lanes, and the members of a partition that is being split from it. */
+    /** Those who pin a funds log: the lanes or else the order log, and the members of a partition that is being split from it. */
     public List<String> fundsConsumers(int partition) {
         List<String> names = new ArrayList<>();
-        IntStream.rangeClosed(0, shards()).forEach(lane -> names.addAll(twinNames(lane)));
+        if (hasOrderLog() && partition != ClusterSpec.ORDER) {
+            names.add(ServiceNames.ORDER);
+        } else {
+            IntStream.rangeClosed(0, shards()).forEach(lane -> names.addAll(twinNames(lane)));
+        }
         Split split = venue.placement().pendingSplit();
         if (split != null && split.from() == partition) {
             split.members()

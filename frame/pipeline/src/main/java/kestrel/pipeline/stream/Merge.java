@@ -1,11 +1,8 @@
 package kestrel.pipeline.stream;
 
-import java.util.Arrays;
 import java.util.List;
-import kestrel.log.Cursor;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.SliceReader;
-import kestrel.protocol.Split;
 import org.jspecify.annotations.Nullable;
 
 /** Takes several streams in order of stamp, and within a stamp in a fixed order, whatever order they arrive in. */
@@ -15,7 +12,7 @@ public final class Merge {
 
     private Upstream[] inputs;
     private final int first;
-    private @Nullable Forks forks;
+    private @Nullable Markers markers;
 
     /** Within a stamp the input at {@code first} comes first, then those after it, wrapping round. */
     public Merge(List<Upstream> inputs, int first) {
@@ -28,18 +25,19 @@ public final class Merge {
         void accept(int source, long stamp, Decoder entry);
     }
 
-    /** Opens the log of a funds partition that has been added. */
+    /** Changes the inputs after a slice that is a marker. */
     @FunctionalInterface
-    public interface Forks {
-        Upstream open(int partition, Cursor start);
+    public interface Markers {
+        /** It takes the marker from its input. Returns all inputs. */
+        List<Upstream> follow(Upstream marked);
     }
 
     /**
-     * For a merge of the funds logs. The entry at which a new one starts says so itself, so every twin and every replay takes it
-     * in at the same place, whatever they have heard of the venue.
+     * For a lane. The entry at which a log starts or ends says so itself, so every twin and every replay changes its inputs at
+     * the same place, whatever they have heard of the venue.
      */
-    public void followForks(Forks opener) {
-        forks = opener;
+    public void followMarkers(Markers follower) {
+        markers = follower;
     }
 
     public long nextStamp() {
@@ -58,24 +56,20 @@ public final class Merge {
     /** Gives every entry with the stamp from {@link #nextStamp}, and returns their size. */
     public int take(long stamp, Sink sink) {
         int bytes = 0;
-        Upstream forked = null;
         for (int i = 0; i < inputs.length; i++) {
             int source = i + first < inputs.length ? i + first : i + first - inputs.length;
             Upstream input = inputs[source];
             if (input.hasNext() && input.stamp() == stamp) {
                 Decoder entry = input.entry();
                 bytes += entry.remaining();
-                if (forks != null && SliceReader.forkedPartition(entry) == inputs.length) {
-                    forked = forks.open(inputs.length, input.entryEnd());
-                    forked.skipTo(Split.firstStamp(stamp, inputs.length));
-                }
+                Markers follower = markers != null && SliceReader.isMarker(entry) ? markers : null;
                 sink.accept(source, stamp, entry);
-                input.advance();
+                if (follower == null) {
+                    input.advance();
+                } else {
+                    inputs = follower.follow(input).toArray(Upstream[]::new);
+                }
             }
-        }
-        if (forked != null) {
-            inputs = Arrays.copyOf(inputs, inputs.length + 1);
-            inputs[inputs.length - 1] = forked;
         }
         return bytes;
     }

@@ -53,6 +53,8 @@ public final class Upstream {
     /** False only while no copy has ended. Consumers ask in every turn. */
     private boolean anyEnded;
 
+    private boolean finished;
+
     Upstream(Upstreams all, StreamSpec spec, @Nullable Cursor from, boolean trusted) {
         claimed = trusted ? null : from;
         this.all = all;
@@ -129,6 +131,9 @@ public final class Upstream {
 
     /** Whether all has been taken that the copies were last known to hold, and the one in use is itself live. */
     public boolean isCaughtUp() {
+        if (finished) {
+            return true;
+        }
         if (active == null || !active.isServing() || !active.live || !hasCursor()) {
             return false;
         }
@@ -142,7 +147,7 @@ public final class Upstream {
 
     /** Whether more has been taken than any copy that answers now holds. */
     public boolean isAheadOfCopies() {
-        return copies.stream().noneMatch(copy -> copy.isServing() && copy.tipPosition >= position());
+        return !finished && copies.stream().noneMatch(copy -> copy.isServing() && copy.tipPosition >= position());
     }
 
     /** Whether some copy that is live answers. */
@@ -237,6 +242,18 @@ public final class Upstream {
     public void close() {
         useCopies(List.of());
         all.closed(this);
+    }
+
+    /** For a log that has nothing more for this consumer, ever. The stream then stands at the given cursor, past every stamp. */
+    public void finish(Cursor at) {
+        close();
+        finished = true;
+        buffer = new StreamBuffer(at);
+        buffer.skipTo(Long.MAX_VALUE);
+    }
+
+    public boolean isFinished() {
+        return finished;
     }
 
     /** Every cursor but a claimed one was given out by a copy. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.health.Health;
@@ -169,7 +168,7 @@ public final class Census {
         ClusterSpec spec = host.mesh().spec();
         List<List<String>> copies =
                 new ArrayList<>(venue == null ? List.of() : venue.placement().twins());
-        IntStream.range(0, spec.partitions()).mapToObj(spec::members).forEach(copies::add);
+        spec.groups().stream().map(spec::members).forEach(copies::add);
         Optional<String> found = DiskRoom.shortage(all, copies);
         if (!found.equals(shortage)) {
             shortage = found;

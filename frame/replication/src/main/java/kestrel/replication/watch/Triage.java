@@ -5,11 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
@@ -48,6 +50,8 @@ public final class Triage {
     private long floodedUntil;
     private long followedAt;
     private long allLedAt;
+    private long fedAt;
+    private boolean lacksPartition;
     private boolean stalled;
     private boolean hasWellFollower = true;
     private long tickAt;
@@ -62,7 +66,12 @@ public final class Triage {
         succession = new Succession(group, consensus, probes);
     }
 
-    /** Whether another partition has been without a leader for longer than an election takes, so no shard can match. */
+    /** Whether another partition has been without a leader for longer than an election takes. */
+    public boolean lacksPartition() {
+        return lacksPartition;
+    }
+
+    /** The same for a group without which no shard can match. */
     public boolean isMatchingStalled() {
         return stalled;
     }
@@ -114,7 +123,7 @@ public final class Triage {
             followedAt = nowNanos;
             suspicions.clear();
         }
-        watchPartitions(venue, nowNanos);
+        watchGroups(venue, nowNanos);
         probes.send(nowNanos, this::verdictOn);
         return tickAt;
     }
@@ -178,20 +187,26 @@ public final class Triage {
         });
     }
 
-    private void watchPartitions(Venue venue, long nowNanos) {
-        boolean allLed = true;
-        for (int partition = 0; partition < venue.listing().partitions(); partition++) {
-            Link leader = leaders.leader(partition);
-            allLed &= partition == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
-        }
+    private void watchGroups(Venue venue, long nowNanos) {
+        boolean allLed =
+                IntStream.range(0, venue.listing().partitions()).allMatch(partition -> isLed(partition, nowNanos));
+        boolean ordered =
+                venue.ownership().partitions() > 1 && group.host.mesh().spec().hasOrderLog();
         allLedAt = allLed ? nowNanos : allLedAt;
+        lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
+        fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allLed) ? nowNanos : fedAt;
         boolean wasStalled = stalled;
-        stalled = nowNanos - allLedAt > 2 * group.timeoutNanos;
+        stalled = nowNanos - fedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
-            group.note(
-                    "another partition has no leader, so nothing can be matched; new orders are refused until it has."
-                            + " Start its members");
+            group.note((ordered ? "the order log" : "another partition")
+                    + " has no leader, so nothing can be matched; new orders are refused until it has."
+                    + " Start its members");
         }
+    }
+
+    private boolean isLed(int other, long nowNanos) {
+        Link leader = leaders.leader(other);
+        return other == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
     }
 
     private Encoder verdictOn(String process) {

@@ -73,9 +73,9 @@ public final class BalanceReads {
                 new TablePage(waiters, call.cursor(), state.orders::slotLimit, isWanted, ORDERS_PER_PAGE, rows));
     }
 
-    public void readProgress(Caller caller, Call.ReadProgress call, long stampFloor) {
-        queues.start(
-                caller, call.callId(), barriers.current().waitForAll(), new SettlementWait(call.callId(), stampFloor));
+    public void readProgress(Caller caller, Call.ReadProgress call) {
+        Barriers.Barrier barrier = barriers.current();
+        queues.start(caller, call.callId(), barrier.waitForAll(), new SettlementWait(call.callId(), barrier));
     }
 
     public void readPauses(Caller caller, long callId) {
@@ -147,13 +147,13 @@ public final class BalanceReads {
     /** Notes the lanes' counts when first asked, so that it ends even while trading goes on. */
     private final class SettlementWait implements ReadQueues.Answer {
         private final long callId;
-        private final long laneStamp;
+        private final Barriers.Barrier barrier;
         private final long deadline = waiters.deadline();
         private List<Long> appliedStamps = List.of();
         private long[] moved = {};
 
-        SettlementWait(long callId, long laneStamp) {
-            this.laneStamp = laneStamp;
+        SettlementWait(long callId, Barriers.Barrier barrier) {
+            this.barrier = barrier;
             this.callId = callId;
         }
 
@@ -170,7 +170,7 @@ public final class BalanceReads {
             boolean settled =
                     IntStream.range(0, moved.length).allMatch(lane -> state.lanes.settled(lane) >= moved[lane]);
             return settled || waiters.hasPassed(deadline)
-                    ? new Reply.Progress(callId, appliedStamps, settled, laneStamp)
+                    ? new Reply.Progress(callId, appliedStamps, settled, barrier.toldStamp())
                     : null;
         }
     }

@@ -122,9 +122,13 @@ final class BatchKeeper {
         if (inquiry.throughStamp == 0) {
             inquiry.throughStamp = context.stampFloor() + 1;
         }
+        long laneStamp = context.laneStamp(inquiry.throughStamp);
+        if (laneStamp == LeaderContext.NOT_ORDERED) {
+            return;
+        }
         inquiry.searching = true;
         searches++;
-        ledger.find(id, inquiry.throughStamp, answer -> {
+        ledger.find(id, laneStamp, answer -> {
             searches--;
             inquiry.searching = false;
             inquiry.answer = answer;

@@ -1,0 +1,62 @@
+package kestrel.replication;
+
+import java.util.HashSet;
+import java.util.Set;
+import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.ReplicatedLog;
+
+/**
+ * Tells a member of a new order log from one that has lost its disk. No partition hands over until the order log has a leader, and
+ * that log holds no choice until partition 0 has. So while that one's leader says that it has not, an empty log may be begun.
+ */
+final class OrderFounding {
+    private final Group group;
+    private final Leaders leaders;
+    private final Set<Link> asked = new HashSet<>();
+    private boolean isNew;
+    private boolean hasBegun;
+    private long askAt;
+
+    OrderFounding(Group group, Leaders leaders) {
+        this.group = group;
+        this.leaders = leaders;
+    }
+
+    /** Returns true once the member may take part, with the first entry or as one that must be refilled. */
+    boolean step(ReplicatedLog log, long nowNanos) {
+        if (log.log.end() > 0 || hasBegun || group.isRefilling() || leaders.leader(ClusterSpec.ORDER) != null) {
+            return true;
+        }
+        if (isNew) {
+            log.append(OrderMachine.FIRST_STAMP, new Decoder().wrap(OrderMachine.firstEntry()));
+            log.log.flush();
+            return true;
+        }
+        if (nowNanos >= askAt) {
+            askAt = Upkeep.nextTick(nowNanos);
+            leaders.links().stream()
+                    .filter(link -> leaders.partitionOf(link) != ClusterSpec.ORDER)
+                    .filter(asked::add)
+                    .toList()
+                    .forEach(this::ask);
+        }
+        return false;
+    }
+
+    private void ask(Link member) {
+        member.call(MessageType.ASK_HANDOVER, new Encoder(0), answer -> {
+            asked.remove(member);
+            if (answer != null && answer.hasRemaining()) {
+                hasBegun |= answer.flag();
+                isNew = !hasBegun;
+            }
+        });
+    }
+}

@@ -1,0 +1,34 @@
+package kestrel.replication;
+
+import java.util.List;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
+
+/**
+ * How far the order log had got.
+ *
+ * @param stamp at or after that of its entry for each of these batches
+ * @param batchStamps by partition, of the last batch that it had ordered
+ */
+public record OrderReceipt(long stamp, List<Long> batchStamps) {
+    static final OrderReceipt NONE = new OrderReceipt(0, List.of());
+
+    public static OrderReceipt read(Decoder in) {
+        return new OrderReceipt(in.i64(), in.list(Decoder::i64));
+    }
+
+    Encoder write(Encoder out) {
+        return out.i64(stamp).list(batchStamps, (last, to) -> to.i64(last));
+    }
+
+    /** Whether the batch with this stamp, or a later one of its partition, had been ordered. */
+    public boolean covers(long batchStamp) {
+        return covers(batchStamps, batchStamp);
+    }
+
+    static boolean covers(List<Long> batchStamps, long batchStamp) {
+        int partition = Stamp.partition(batchStamp);
+        return partition < batchStamps.size() && batchStamps.get(partition) >= batchStamp;
+    }
+}

@@ -1,0 +1,142 @@
+package kestrel.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import kestrel.log.Archive;
+import kestrel.log.Cursor;
+import kestrel.log.Restored;
+import kestrel.pipeline.ArchiveScope;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.platform.Agent;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Leader;
+import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.watch.Fence;
+import kestrel.state.ReplicatedMachine;
+import org.jspecify.annotations.Nullable;
+
+/** One member of the order log, which gives the lanes the batches of several partitions as one committed input. */
+public final class OrderReplica extends Replica {
+    private final Map<Integer, Orderer.Asker> askers = new TreeMap<>();
+    /** Null once the member takes part in its group. */
+    private @Nullable OrderFounding founding;
+
+    private @Nullable Orderer orderer;
+    private @Nullable Wiring wiring;
+    private @Nullable List<String> consumers;
+    private @Nullable ArchiveScope archiveScope;
+
+    public OrderReplica(Host host, Leaders leaders, Condition condition, Fence fence, Archive archive) {
+        super(host, leaders, condition, fence, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
+        founding = new OrderFounding(group, leaders);
+        host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {
+            int partition = message.count();
+            Orderer.Asker asker = new Orderer.Asker(from, message.varint(), Cursor.read(message));
+            askers.merge(partition, asker, (known, _) -> known.term() > asker.term() ? known : asker);
+            if (orderer != null) {
+                orderer.sendReceipt(asker);
+            }
+        });
+    }
+
+    @Override
+    public boolean leads() {
+        return orderer != null;
+    }
+
+    @Override
+    boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
+        AppliedState applied = orderer == null ? stateToLeadFrom(led) : null;
+        if (applied != null && wiring != null) {
+            orderer = new Orderer(group, leader, led, applied, wiring, askers);
+        }
+        return orderer != null && orderer.step();
+    }
+
+    @Override
+    long workAsLeader(long nowNanos) {
+        return Agent.IDLE;
+    }
+
+    @Override
+    void stopLeading() {
+        if (orderer != null) {
+            orderer.close();
+            orderer = null;
+        }
+    }
+
+    @Override
+    void tick(long nowNanos) {
+        Venue venue = leaders.venue();
+        if (venue == null) {
+            return;
+        }
+        if (wiring == null || wiring.venue().version() != venue.version()) {
+            wiring = new Wiring(group.host.mesh().spec(), venue);
+            consumers = wiring.fundsConsumers(ClusterSpec.ORDER);
+            archiveScope = new ArchiveScope(0, venue.placement().orderBackupEnds());
+        }
+        if (orderer != null) {
+            orderer.tick(wiring, haveLanesMoved());
+        }
+    }
+
+    /** A twin lets go of the start of this log only once the snapshot that it would fall back on is past every handover. */
+    private boolean haveLanesMoved() {
+        return Objects.requireNonNull(log).log.start() > 0
+                || Objects.requireNonNull(consumers).stream()
+                        .allMatch(twin -> group.host.pin(store.service(), twin) > Cursor.FORK.position());
+    }
+
+    @Override
+    Encoder describeEnd(long lastSlicesStamp) {
+        Restored<ReplicatedMachine> applied = state();
+        return new OrderReceipt(
+                        lastSlicesStamp, applied == null ? List.of() : ((OrderMachine) applied.machine()).lastStamps())
+                .write(new Encoder());
+    }
+
+    @Override
+    boolean couldServe() {
+        return super.couldServe() && wiring != null;
+    }
+
+    @Override
+    boolean hasJoined() {
+        return founding == null;
+    }
+
+    @Override
+    boolean tryToJoin() {
+        if (log == null
+                ? !store.needsSnapshot()
+                : !Objects.requireNonNull(founding)
+                        .step(log, group.host.platform().nanos())) {
+            return false;
+        }
+        founding = null;
+        if (log != null) {
+            consensus.open(log);
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable ArchiveScope archiveScope() {
+        return archiveScope;
+    }
+
+    @Override
+    public @Nullable List<String> consumers() {
+        return consumers;
+    }
+}

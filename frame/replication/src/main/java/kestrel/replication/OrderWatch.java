@@ -1,0 +1,45 @@
+package kestrel.replication;
+
+import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.replication.consensus.Group;
+
+/** A partition's line to the order log's leader. A receipt states what has committed, so it stays true whoever leads next. */
+final class OrderWatch {
+    private final int partition;
+    private final Leaders leaders;
+    private OrderReceipt receipt = OrderReceipt.NONE;
+    private long askedInTenure = -1;
+
+    OrderWatch(Group group, Leaders leaders) {
+        partition = group.partition;
+        this.leaders = leaders;
+        group.host.mesh().on(MessageType.ORDERED, (_, message) -> {
+            OrderReceipt heard = OrderReceipt.read(message);
+            receipt = heard.stamp() > receipt.stamp() ? heard : receipt;
+        });
+    }
+
+    OrderReceipt receipt() {
+        return receipt;
+    }
+
+    /** For a new leader. Receipts go to the member that asked in the latest term. */
+    void askAfresh() {
+        askedInTenure = -1;
+    }
+
+    /** For a leader, in each turn. */
+    void ask(long term, Cursor handover) {
+        Link leader = leaders.leader(ClusterSpec.ORDER);
+        if (leader != null && askedInTenure != leaders.tenure(ClusterSpec.ORDER)) {
+            askedInTenure = leaders.tenure(ClusterSpec.ORDER);
+            handover.write(
+                    leader.begin(MessageType.ORDER_SOURCE).varint(partition).varint(term));
+            leader.send();
+        }
+    }
+}

@@ -260,6 +260,22 @@ tests:
           - {labels: '{alertname="KestrelSnapshotOverdue"}', value: 1}
           - {labels: '{alertname="KestrelArchiveDamaged"}', value: 1}
 
+  - name: backups stop
+    interval: 1m
+    input_series:
+      - series: 'kestrel_backup_age_seconds{job="kestrel", cluster="c", process="settlement-0", role="settlement"}'
+        values: 0+60x40
+      - series: 'kestrel_backup_interval_seconds{job="kestrel", cluster="c", process="settlement-0", role="settlement"}'
+        values: 600x40
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 34m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 37m
+        exp_samples:
+          - {labels: '{alertname="KestrelBackupOverdue"}', value: 1}
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

@@ -148,6 +148,13 @@ groups:
         annotations:
           summary: "Part of the archive of {{ $labels.service }} is missing, and {{ $labels.process }} has not repaired it"
           action: Its output gives the position. Put that segment back from a backup. For a funds log, take a new backup.
+      - alert: KestrelBackupOverdue
+        expr: kestrel_backup_age_seconds > 3 * kestrel_backup_interval_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.process }} has no recent backup, so a restore would take long"
+          action: Its output names the cause, and so does kestrel backup on its host.
       - alert: KestrelCertificateEnding
         expr: kestrel_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -10,6 +10,7 @@ import kestrel.cli.options.DirOption;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.HeirDisk;
 import kestrel.cluster.Progress;
 import kestrel.platform.Address;
 import kestrel.protocol.Key;
@@ -83,6 +84,9 @@ public final class ArchiveCommand implements Runnable {
                     + Key.hash(folder.spec().secret()).substring(0, 8);
             place.use(spec(options, place.bucket().map(BucketSpec::prefix).orElse(own)));
             Progress.say("copy " + place.file() + " to every host; each process uses the bucket from its next start");
+        }
+        if (place.open() instanceof HeirDisk heir && !heir.pendingFolders().isEmpty()) {
+            System.out.println("the old archive is still needed, for " + String.join(", ", heir.pendingFolders()));
         }
         Optional<BucketSpec> bucket = place.bucket();
         if (bucket.isEmpty()) {

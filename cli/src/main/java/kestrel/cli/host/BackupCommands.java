@@ -20,6 +20,7 @@ import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
+import kestrel.operations.ArchivedBackups;
 import kestrel.operations.Backup;
 import kestrel.operations.Losses;
 import kestrel.operations.Restore;
@@ -34,13 +35,19 @@ import picocli.CommandLine.Option;
 public final class BackupCommands {
     private BackupCommands() {}
 
-    @Command(name = "backup", description = "Copies a running cluster, with its keys, to a new folder.")
+    @Command(
+            name = "backup",
+            description = "Takes a backup into the archive now, or copies the cluster with its keys to a folder.")
     public static final class Take implements Runnable {
         @Mixin
         SiteOptions options = new SiteOptions();
 
-        @Option(names = "--to", required = true, paramLabel = "B", description = "A new or empty folder.")
-        Path to = Path.of("");
+        @Option(
+                names = "--to",
+                paramLabel = "B",
+                description = "A new or empty folder, for a backup that needs no archive.")
+        @Nullable
+        Path to;
 
         /**
          * Saves copying the old ledger again; by how much was not measured. It is off since only the operator knows
@@ -56,15 +63,23 @@ public final class BackupCommands {
 
         @Override
         public void run() {
-            options.use(site -> System.out.println(to + " holds everything acknowledged up to "
-                    + Backup.take(site, to, earlier).time()));
+            if (to == null && earlier != null) {
+                throw new CommandException("--reuse goes with --to");
+            }
+            options.use(site -> System.out.println(
+                    (to == null ? "the archive's latest backup" : to) + " holds everything acknowledged up to "
+                            + (to == null ? ArchivedBackups.take(site) : Backup.take(site, to, earlier)).time()));
         }
     }
 
     @Command(name = "restore", description = "Checks a backup, and makes a new cluster folder from it and the archive.")
     public static final class Rebuild implements Runnable {
-        @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
-        Path from = Path.of("");
+        @Option(
+                names = "--from",
+                required = true,
+                paramLabel = "B",
+                description = "A backup, or an archive for its latest: its folder, or a bucket's archive.toml.")
+        Path source = Path.of("");
 
         @Option(
                 names = "--dir",
@@ -121,9 +136,16 @@ public final class BackupCommands {
 
         @Override
         public void run() {
-            Map<String, Disk> found = findArchives();
-            Restore restore =
-                    new Restore(from, found, until == null ? Long.MAX_VALUE : PeriodOptions.stamp("--until", until));
+            long untilStamp = until == null ? Long.MAX_VALUE : PeriodOptions.stamp("--until", until);
+            ArchivedBackups.open(source, untilStamp, from -> restore(from, untilStamp));
+        }
+
+        private void restore(Path from, long untilStamp) {
+            Map<String, Disk> found = findArchives(from);
+            Restore restore = new Restore(from, found, untilStamp);
+            if (dir == null) {
+                restore.checkArchivedLedger();
+            }
             if (restore.time().isAfter(restore.backupTime())) {
                 Progress.say("the backup reaches " + restore.backupTime() + "; the rest is from "
                         + String.join(" and ", found.keySet()));
@@ -162,10 +184,10 @@ public final class BackupCommands {
                         + ", which cannot start without one; give each its old credentials/host-*.pem, or put"
                         + " authority-key.pem in the new folder's credentials/ and run kestrel certify");
             }
-            System.out.println((dir == null ? from : dir) + " holds everything acknowledged up to " + restore.time());
+            System.out.println((dir == null ? source : dir) + " holds everything acknowledged up to " + restore.time());
         }
 
-        private Map<String, Disk> findArchives() {
+        private Map<String, Disk> findArchives(Path from) {
             if (withoutArchive && (!archives.isEmpty() || until != null)) {
                 throw new CommandException("--no-archive does not go with --archive or --until");
             }

@@ -19,6 +19,7 @@ import kestrel.cluster.ailment.Ailing;
 import kestrel.metrics.MetricsPort;
 import kestrel.metrics.Monitor;
 import kestrel.node.Node;
+import kestrel.operations.Caretaker;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
@@ -72,9 +73,18 @@ public final class NodeCommand implements Runnable {
                 loop.watchProcessor();
             }
         }
+        Caretaker caretaker = new Caretaker(
+                folder,
+                name,
+                () -> CompletableFuture.supplyAsync(node::vitals, loop::post).join(),
+                loop::note);
+        if (role != Role.GATEWAY) {
+            caretaker.start();
+        }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {
-            Monitor monitor = new Monitor(loop::post, node::vitals, Monitor.PATIENCE, folder.certificatesEnd(name));
+            Monitor monitor = new Monitor(
+                    loop::post, () -> caretaker.addTo(node.vitals()), Monitor.PATIENCE, folder.certificatesEnd(name));
             MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
         }
         // Forty matching processes may be replaying together, and should not all set up their tuners together either.

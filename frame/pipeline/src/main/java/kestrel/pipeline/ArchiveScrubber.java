@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.ArchiveReader.Gap;
@@ -34,6 +35,8 @@ final class ArchiveScrubber {
     private final Store<?> store;
     private final ArchiveReader reader;
     private final ArchiveGuard guard;
+    private final Archive archive;
+    private final VerifiedPoint point;
     private final Supplier<@Nullable ArchivePolicy> policies;
     private final Runnable onGap;
     private final ArchiveMender mender;
@@ -53,6 +56,7 @@ final class ArchiveScrubber {
     private long passEnd;
     private volatile long logStart;
     private long verified;
+    private long keptPoint = -1;
     private long lastRetried;
     private boolean busy;
     private boolean gapNoted;
@@ -69,11 +73,14 @@ final class ArchiveScrubber {
             Store<?> store,
             Archive archive,
             ArchiveGuard guard,
+            Folder marks,
             Supplier<@Nullable ArchivePolicy> policies,
             Runnable onGap) {
         this.host = host;
         this.store = store;
         this.guard = guard;
+        this.archive = archive;
+        point = new VerifiedPoint(marks, store.segmentBytes());
         this.policies = policies;
         this.onGap = onGap;
         reader = new ArchiveReader(archive);
@@ -135,10 +142,49 @@ final class ArchiveScrubber {
             dueAt = Upkeep.nextTick(nowNanos);
         } else if (cursor == null) {
             begin(nowNanos, policy, log, end);
+        } else if (isPointStale()) {
+            movePoint(cursor);
         } else {
             checkNext(nowNanos, policy, cursor, end);
         }
         return busy ? Agent.IDLE : Math.max(dueAt, Upkeep.nextTick(nowNanos));
+    }
+
+    /** Only a gap moves it back. */
+    private boolean isPointStale() {
+        long sure = verifiedWithoutLoss();
+        return point.coarse(sure) > keptPoint || (sure < keptPoint && (mending || !losses.isEmpty()));
+    }
+
+    private long verifiedWithoutLoss() {
+        return losses.isEmpty() ? verified : Math.min(verified, losses.firstKey());
+    }
+
+    /** The first pass begins by taking up the point that the last run left. */
+    private void movePoint(Cursor reached) {
+        busy = true;
+        if (keptPoint < 0) {
+            record Resumed(long kept, Cursor from) {}
+            onWorker(
+                    () -> new Resumed(point.mark().get().orElse(0), point.skip(reached, archive.relisted())),
+                    resumed -> {
+                        keptPoint = resumed.kept;
+                        cursor = resumed.from;
+                        verified = Math.max(verified, resumed.from.position());
+                        resume(0);
+                    });
+        } else {
+            long position = point.coarse(verifiedWithoutLoss());
+            onWorker(
+                    () -> {
+                        point.mark().set(position);
+                        return position;
+                    },
+                    kept -> {
+                        keptPoint = kept;
+                        resume(0);
+                    });
+        }
     }
 
     /** An archive that need not start at the log's origin starts where the earliest copy's does. */

@@ -49,6 +49,14 @@ public final class ArchiveVisits {
         mountSeen = new Mark(data.in(Store.marksPath("storage")), MARK);
     }
 
+    /** For a tool, whose host may lack the process's data folder. */
+    public static boolean isUsedBy(String process, Folder data, Folder log) {
+        ArchiveVisits seen = new ArchiveVisits(data, log, process, 0);
+        long known = seen.home.get().orElse(0);
+        return !log.disk().canChangeFiles()
+                || seen.visits.numbers(SUFFIX).stream().anyMatch(count -> count >= known);
+    }
+
     /** At each start, so that a copy made before falls behind. */
     synchronized void onStart() {
         attempt(() -> count(isClaimed() || seesMount()));

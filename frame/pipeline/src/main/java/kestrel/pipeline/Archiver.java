@@ -98,7 +98,7 @@ final class Archiver {
         stored = new Mark(marks, ArchiveVisits.MARK);
         since = new Mark(marks, ".recording");
         guard = new ArchiveGuard(archive, host.archiveVisits, forGood ? stored : null, isLedger);
-        scrubber = new ArchiveScrubber(host, store, archive, guard, this::policy, this::doubt);
+        scrubber = new ArchiveScrubber(host, store, archive, guard, marks, this::policy, this::doubt);
     }
 
     /** Before the log is opened. It blocks. */

@@ -9,18 +9,22 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.platform.Disk;
@@ -54,6 +58,35 @@ class ArchivingTest {
 
         ofA.restore(storage);
         awaitTrimming();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStartReadsOnlyTheLatestSegmentsButMissesNoLostFile(boolean losesFile) {
+        start(false);
+        for (int round = 0; round < 18; round++) {
+            record();
+        }
+        awaitTrimming();
+        stop();
+        String old = ofA.files("ledger").get(3);
+        byte[] intact = ofA.readAll(old);
+        if (losesFile) {
+            ofA.delete(old);
+        } else {
+            ofA.flipBit(old, 100, 0);
+        }
+
+        rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 15_000));
+        start(false);
+        awaitAll(Wholeness.WHOLE);
+        assertThat(Arrays.equals(ofA.readAll(old), intact))
+                .as("mended by the first pass")
+                .isEqualTo(losesFile);
+        rig.await(() -> new Segments(new Folder(ofA, "ledger", 1))
+                        .scan(Cursor.START, Long.MAX_VALUE, new Block(512))
+                        .position()
+                >= twins.getFirst().status().start());
     }
 
     @Test

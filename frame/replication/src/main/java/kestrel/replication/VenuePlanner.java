@@ -5,6 +5,7 @@ import kestrel.platform.RarePath;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
+import kestrel.replication.watch.BackupNotes;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.StopLeases;
@@ -12,7 +13,17 @@ import kestrel.replication.watch.TwinReplacement;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that the first partition's leader makes to the venue by itself, one at a time and the most urgent first. */
-record VenuePlanner(Group group, Census census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
+record VenuePlanner(
+        Group group,
+        Census census,
+        Relocations relocations,
+        StopLeases stopLeases,
+        SplitSteps splitSteps,
+        BackupNotes backups) {
+    VenuePlanner(Group group, Census census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
+        this(group, census, relocations, stopLeases, splitSteps, new BackupNotes(group));
+    }
+
     /** Null if the venue is as it should be. */
     @Nullable
     Venue plan(Venue current, long nowNanos) {
@@ -22,6 +33,7 @@ record VenuePlanner(Group group, Census census, Relocations relocations, StopLea
             return next;
         }
         next = stopLeases.plan(current);
+        next = next != null ? next : backups.plan(current);
         if (next != null) {
             return next;
         }

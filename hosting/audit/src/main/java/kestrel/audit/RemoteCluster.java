@@ -199,7 +199,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         return answer;
     }
 
-    static Path newScratchFolder() {
+    public static Path newScratchFolder() {
         try {
             return Files.createTempDirectory("kestrel-audit");
         } catch (IOException e) {

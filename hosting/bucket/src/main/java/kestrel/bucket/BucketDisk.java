@@ -40,6 +40,10 @@ public final class BucketDisk implements Disk {
         });
     }
 
+    public BucketSpec spec() {
+        return spec;
+    }
+
     @Override
     public DiskFile open(String path) {
         if (staging.exists(path)) {

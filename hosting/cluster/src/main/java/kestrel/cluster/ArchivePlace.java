@@ -20,6 +20,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.log.Segments;
+import kestrel.pipeline.ArchiveVisits;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
@@ -28,6 +29,7 @@ import kestrel.runtime.FolderDisk;
 
 /** Where a cluster's archive is: in the bucket that {@code credentials/archive.toml} names, or else in a folder. */
 public final class ArchivePlace {
+    public static final String LEDGER = "ledger";
     static final String STAGING = "staging";
     private static final String NOTED_FOLDER = "archive-folder";
     private static final String PROBE = "probe";
@@ -38,11 +40,13 @@ public final class ArchivePlace {
     private final long history;
     private final Path folder;
     private final Path file;
+    private final ClusterFolder cluster;
 
     public ArchivePlace(ClusterFolder cluster) {
         clusterId = cluster.file().id();
         history = cluster.file().history();
         folder = cluster.archiveDir();
+        this.cluster = cluster;
         file = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
 
@@ -59,6 +63,11 @@ public final class ArchivePlace {
         DurableFiles.write(backup.resolve(NOTED_FOLDER), folder.toAbsolutePath() + "\n", DurableFiles.READABLE);
     }
 
+    /** The same for a backup in the archive's {@code backups/}, which moves with it. */
+    static void noteAround(Path backup) throws IOException {
+        DurableFiles.write(backup.resolve(NOTED_FOLDER), "../..\n", DurableFiles.READABLE);
+    }
+
     /** The archives of the cluster that a backup was taken of, as far as this machine can reach them, by their names. */
     public static Map<String, Disk> notedIn(ClusterFolder backup) {
         Map<String, Disk> found = new LinkedHashMap<>();
@@ -72,7 +81,9 @@ public final class ArchivePlace {
         Path note = backup.path().resolve(NOTED_FOLDER);
         try {
             return Files.exists(note)
-                    ? Optional.of(Path.of(Files.readString(note).stripTrailing()))
+                    ? Optional.of(backup.path()
+                                    .resolve(Files.readString(note).stripTrailing())
+                                    .normalize())
                             .filter(Files::isDirectory)
                     : Optional.empty();
         } catch (IOException e) {
@@ -85,8 +96,13 @@ public final class ArchivePlace {
      * what follows a backup.
      */
     public static Map.Entry<String, Disk> named(Path path, ClusterFolder backup) {
+        return named(path, backup.file().history());
+    }
+
+    /** The same, where a folder with several histories stands for this one. */
+    public static Map.Entry<String, Disk> named(Path path, long history) {
         if (Files.isDirectory(path)) {
-            Path meant = HistoryFolders.meant(path, backup.file().history());
+            Path meant = HistoryFolders.meant(path, history);
             return Map.entry(meant.toString(), FolderDisk.readOnlyCopies(meant));
         }
         return Map.entry(
@@ -97,7 +113,28 @@ public final class ArchivePlace {
 
     public Disk open() {
         Optional<BucketSpec> bucket = bucket();
-        return bucket.isPresent() ? disk(bucket.get()) : FolderDisk.ofCopies(folder, HistoryFolders.storageOf(folder));
+        return new InheritanceFile(cluster)
+                .over(
+                        bucket.isPresent()
+                                ? disk(bucket.get())
+                                : FolderDisk.ofCopies(folder, HistoryFolders.storageOf(folder)));
+    }
+
+    /** Whether this host sees the archive that a process uses, and not the mount point of storage that is away. */
+    public boolean isUsedBy(String process) {
+        Folder data = new Folder(new FolderDisk(cluster.dataDir(process)), "", clusterId);
+        return ArchiveVisits.isUsedBy(process, data, new Folder(open(), LEDGER, clusterId));
+    }
+
+    /** For a backup that has been fetched from the bucket that a file names. */
+    public void noteBucket(Path named) {
+        new FolderDisk(cluster.path()).delete(NOTED_FOLDER);
+        DurableFiles.copy(named, file);
+    }
+
+    /** Where a file of the archive is while it is being written. */
+    public Path staged(String path) {
+        return (bucket().isPresent() ? folder.resolve(STAGING) : folder).resolve(path);
     }
 
     /** Checks that the bucket behaves as an archive needs, and makes it the archive of processes that start later. */
@@ -109,7 +146,7 @@ public final class ArchivePlace {
                             "the archive is already in " + old + "; to move it, copy its objects and edit " + file);
                 });
         BucketDisk disk = disk(spec);
-        boolean holdsArchive = !(disk.list("ledger").isEmpty()
+        boolean holdsArchive = !(disk.list(LEDGER).isEmpty()
                 && disk.list(ServiceNames.funds(0)).isEmpty());
         // The same bucket, or a copy of it, has at least what its first check stored.
         if (bucket().isPresent() && !holdsArchive && disk.list(PROBE).isEmpty()) {
@@ -141,7 +178,7 @@ public final class ArchivePlace {
             Archive to = new Archive(
                     new Folder(bucket, log, clusterId, HistoryTags.ofFiled(history)), "upload-" + UUID.randomUUID());
             for (long start : from.starts()) {
-                copied += upload(from, start, to, !log.equals("ledger")) ? 1 : 0;
+                copied += upload(from, start, to, !log.equals(LEDGER)) ? 1 : 0;
             }
         }
         uploadCheckpoints(local, bucket);
@@ -163,7 +200,7 @@ public final class ArchivePlace {
 
     /** Fails unless the bucket has the ledger just before a position. A folder that is not mounted has nothing to upload. */
     public void requireLedger(BucketSpec spec, long end) {
-        if (end > 0 && new Segments(new Folder(disk(spec), "ledger", clusterId)).fileEnd(end - 1) < end) {
+        if (end > 0 && new Segments(new Folder(disk(spec), LEDGER, clusterId)).fileEnd(end - 1) < end) {
             throw new CommandException(
                     "neither the bucket nor " + folder + " has the ledger before position " + end
                             + ", so keep every folder; mount this one's storage, or run this on the other twin's host, and run it again");
@@ -180,7 +217,7 @@ public final class ArchivePlace {
 
     private static List<String> logsIn(Disk archive) {
         return archive.list("").stream()
-                .filter(name -> name.equals("ledger") || ServiceNames.isService(name))
+                .filter(name -> name.equals(LEDGER) || ServiceNames.isService(name))
                 .toList();
     }
 
@@ -252,7 +289,7 @@ public final class ArchivePlace {
     }
 
     /** Every value has been checked to need no escaping. */
-    private static String toml(BucketSpec spec) {
+    static String toml(BucketSpec spec) {
         return """
                 version = %s
                 endpoint = "%s"

@@ -17,7 +17,7 @@ import kestrel.runtime.Pem;
 
 /** The TLS files among a cluster's credentials. */
 final class Certificates {
-    private static final String AUTHORITY = "authority.pem";
+    static final String AUTHORITY = "authority.pem";
     static final String AUTHORITY_KEY = "authority-key.pem";
 
     private final Path folder;

@@ -34,7 +34,7 @@ public final class FolderEdits {
     private static final String SECRET = "cluster.toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
-    private static final Set<String> NOT_INHERITED = Set.of(SECRET, "archive.toml");
+    private static final Set<String> NOT_INHERITED = Set.of(SECRET, "archive.toml", InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 
@@ -149,13 +149,31 @@ public final class FolderEdits {
         try {
             copySettings(folder.path(), backup, Set.of(SECRET));
             new ArchivePlace(folder).noteIn(backup);
-            DurableFiles.write(
-                    backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE),
-                    folder.file().withMembers(members).toml(),
-                    DurableFiles.READABLE);
+            saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);
         }
+    }
+
+    /** The same for a backup in the archive, which more can read than may know a key. */
+    public static void saveWithoutKeys(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
+        Set<String> secret = new HashSet<>(new FolderDisk(credentials(folder)).list(""));
+        secret.remove(Certificates.AUTHORITY);
+        try {
+            copySettings(folder.path(), backup, secret);
+            ArchivePlace.noteAround(backup);
+            saveClusterFile(folder, members, backup);
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", backup, e);
+        }
+    }
+
+    private static void saveClusterFile(ClusterFolder folder, List<ProcessSpec> members, Path backup)
+            throws IOException {
+        DurableFiles.write(
+                backup.resolve("saved-" + ClusterFolder.CLUSTER_FILE),
+                folder.file().withMembers(members).toml(),
+                DurableFiles.READABLE);
     }
 
     /** The cluster that a backup was taken of. Only its file and its keys can be used. */
@@ -166,9 +184,11 @@ public final class FolderEdits {
     }
 
     /** Fails if a backup lacks a file that {@link #restore} needs, or if its processes cannot be. */
-    public static void requireRestorable(ClusterFolder saved) {
+    public static void requireRestorable(ClusterFolder saved, boolean hasKeys) {
         check(saved, saved.members());
-        var _ = saved.operator();
+        if (hasKeys) {
+            var _ = saved.operator();
+        }
         if (Files.exists(saved.credentialFile("trader"))) {
             var _ = saved.trader();
         }
@@ -236,7 +256,10 @@ public final class FolderEdits {
                 }
             }
             String host = member.address().host();
+            // A backup with no keys has no host's certificate, and all are made after the restore.
+            boolean isKeyless = !ClusterFolder.exists(folder.path()) && !folder.hasOperator();
             if (folder.file().tls()
+                    && !isKeyless
                     && !folder.hosts().contains(host)
                     && !isCertified(folder, host)
                     && !canCertify(folder)) {

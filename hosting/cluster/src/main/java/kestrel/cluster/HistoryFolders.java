@@ -64,7 +64,16 @@ public final class HistoryFolders {
                 && new ArchivePlace(folder).bucket().isEmpty()
                 && processes.stream()
                         .anyMatch(name -> Files.notExists(folder.outputFile(name)) && folder.ledgerStart(name) > 0);
-        Path ledger = folder.archiveDir().resolve("ledger");
+        if (needed
+                && new ArchivePlace(folder).open() instanceof HeirDisk heir
+                && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
+            return heir.inherited.names(ArchivePlace.LEDGER).isEmpty()
+                    ? Optional.of(
+                            "the older part of the ledger is still in the old archive, which cannot be read here. Mount it at"
+                                    + " archive/, or give its place in " + folder.credentialFile(InheritanceFile.NAME))
+                    : Optional.empty();
+        }
+        Path ledger = folder.archiveDir().resolve(ArchivePlace.LEDGER);
         return needed && Files.notExists(ledger)
                 ? Optional.of("the restore left the older part of the ledger in " + ledger + ", which is not there."
                         + " Storage that is mounted at archive/ hides it: copy "

@@ -41,6 +41,7 @@ public final class HostFolder {
         }
         List<Path> files = new ArrayList<>(certificates.filesOf(host));
         files.add(folder.credentialFile("archive"));
+        files.add(folder.credentialFile(InheritanceFile.NAME));
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));

@@ -16,11 +16,13 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.audit.Entries;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Survey;
 import kestrel.audit.Violation;
 import kestrel.client.ClientException;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
@@ -34,12 +36,13 @@ import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.StreamSpec;
+import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.operate.NoteBackup;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.runtime.FolderDisk;
@@ -57,6 +60,9 @@ public final class Backup {
     private final Folder root;
     private final Wiring wiring;
     private final int partitions;
+    /** The archive that the backup is written into, if it is. */
+    private @Nullable Disk archive;
+
     private final Map<String, SnapshotHeader> headers = new LinkedHashMap<>();
     private final Set<String> withSnapshot = new HashSet<>();
     private final List<Manifest.Part> parts = new ArrayList<>();
@@ -77,9 +83,25 @@ public final class Backup {
      * @param earlier a backup of the same cluster, whose part of the ledger need not be read again
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
+        Manifest manifest = copy(site, path, earlier, null);
+        try {
+            // The logs are still held, so all that follows the backup is there to be archived.
+            site.operate(manifest.note());
+        } catch (ClientException e) {
+            throw new CommandException(
+                    path + " is a whole backup, but the cluster could not be told to archive what follows it: "
+                            + e.getMessage(),
+                    e);
+        }
+        return manifest;
+    }
+
+    /** Tells the cluster nothing. With an archive, in which the path must lie, it leaves out the keys and what that has of the ledger. */
+    static Manifest copy(Site site, Path path, @Nullable Path earlier, @Nullable Disk archive) {
         site.await("funds leaders", () -> Site.unless(site.survey().committedStamp() > 0, "a partition has none"));
         Backup backup = new Backup(site, path);
-        Manifest manifest = backup.orDelete(() -> {
+        backup.archive = archive;
+        return backup.orDelete(() -> {
             backup.fetchSnapshots((_, _) -> true);
             if (earlier != null) {
                 backup.reuseLedger(earlier);
@@ -112,17 +134,6 @@ public final class Backup {
                     stamp,
                     stamp);
         });
-        try {
-            // The logs are still held, so all that follows the backup is there to be archived.
-            site.operate(new NoteBackup(
-                    manifest.fundsEnds().stream().map(Cursor::position).toList()));
-        } catch (ClientException e) {
-            throw new CommandException(
-                    path + " is a whole backup, but the cluster could not be told to archive what follows it: "
-                            + e.getMessage(),
-                    e);
-        }
-        return manifest;
     }
 
     static Survey.Copy furthest(Survey survey, String service) {
@@ -180,26 +191,34 @@ public final class Backup {
             }
             copyDerived(wiring.service(lane), earliest(needed));
         }
-        Segments reused = new Segments(Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT)));
-        copyDerived(
-                ServiceNames.SETTLEMENT,
-                reused.starts().isEmpty()
-                        ? Cursor.START
-                        : Objects.requireNonNull(
-                                reused.startCursor(reused.starts().last())));
+        copyDerived(ServiceNames.SETTLEMENT, ledgerStart());
         requireSamePartitions(site.survey().wiring());
-        FolderEdits.save(
-                site.folder,
-                site.processes().stream()
-                        .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
-                        .toList(),
-                path);
-        FolderEdits.requireRestorable(FolderEdits.saved(path));
+        List<ProcessSpec> members = site.processes().stream()
+                .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
+                .toList();
+        if (archive == null) {
+            FolderEdits.save(site.folder, members, path);
+        } else {
+            FolderEdits.saveWithoutKeys(site.folder, members, path);
+        }
+        FolderEdits.requireRestorable(FolderEdits.saved(path), archive == null);
         DurableFiles.syncTree(path);
-        Manifest manifest = new Manifest(stamp, wholeStamp, List.copyOf(parts));
+        Manifest manifest = new Manifest(stamp, wholeStamp, List.copyOf(parts), archive != null);
         BackupCheck.requireFit(root, manifest);
         manifest.write(root);
         return manifest;
+    }
+
+    /** The start of the last segment that the archive, or what has been reused, has before the snapshot. */
+    private Cursor ledgerStart() {
+        Segments had = new Segments(
+                archive == null
+                        ? Manifest.in(root, Store.logPath(ServiceNames.SETTLEMENT))
+                        : new Folder(archive, ArchivePlace.LEDGER, root.clusterId()));
+        return had.starts().headSet(header(ServiceNames.SETTLEMENT).output().position(), true).reversed().stream()
+                .flatMap(start -> Stream.ofNullable(had.startCursor(start)))
+                .findFirst()
+                .orElse(Cursor.START);
     }
 
     private void requireSamePartitions(Wiring now) {
@@ -272,7 +291,7 @@ public final class Backup {
             parts.add(new Manifest.Part(
                     service,
                     withSnapshot.contains(service),
-                    service.equals(ServiceNames.SETTLEMENT) ? Cursor.START : from,
+                    service.equals(ServiceNames.SETTLEMENT) && archive == null ? Cursor.START : from,
                     files.end()));
         }
     }

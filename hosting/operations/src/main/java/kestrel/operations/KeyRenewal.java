@@ -30,16 +30,17 @@ final class KeyRenewal {
         }
         List<Key> keys = new ArrayList<>();
         venue.keys().forEach(key -> keys.add(kept.contains(key.id()) ? key : key.revoke()));
-        if (!kept.contains(folder.operator().id())) {
+        if (!folder.hasOperator() || !kept.contains(folder.operator().id())) {
             keys.add(successor(venue, folder, "operator", Key.Access.OPERATE, Listing.FEE_ACCOUNT));
         }
-        if (Files.exists(folder.credentialFile("trader"))) {
-            String trader = folder.trader().id();
+        boolean hasTrader = Files.exists(folder.credentialFile("trader"));
+        if (hasTrader || folder.file().test()) {
+            String trader = hasTrader ? folder.trader().id() : "trader";
             // The archive may have carried the backup through an earlier restore, which gave the key a successor.
             boolean wanted = isActive(venue, trader)
                     || venue.keys().stream()
                             .anyMatch(key -> !key.revoked() && key.id().matches("trader-[0-9]{15}"));
-            if (wanted && !kept.contains(trader)) {
+            if (wanted && !(hasTrader && kept.contains(trader))) {
                 keys.add(successor(venue, folder, "trader", Key.Access.TRADE, 1));
             }
         }
@@ -54,7 +55,9 @@ final class KeyRenewal {
     private static Key successor(Venue venue, ClusterFolder folder, String name, Key.Access access, long firstAccount) {
         String id = name + "-" + venue.listing().history();
         Path file = folder.credentialFile(name);
-        ClusterFolder.deleteTree(file);
+        if (Files.exists(file)) {
+            ClusterFolder.deleteTree(file);
+        }
         return new Key(id, Key.hash(Credential.create(id, file).secret()), access, firstAccount, Long.MAX_VALUE);
     }
 }

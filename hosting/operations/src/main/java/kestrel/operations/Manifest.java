@@ -14,6 +14,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.UnknownFormatException;
+import kestrel.protocol.operate.NoteBackup;
 
 /**
  * What a backup holds. It is written last, so a backup without one is unfinished.
@@ -21,10 +22,11 @@ import kestrel.protocol.UnknownFormatException;
  * @param stamp no funds entry in the backup is later
  * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
  * @param parts the funds partitions in order, then the services of the placement
+ * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
  */
-public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
-    private static final String FILE = "manifest";
-    private static final int VERSION = 2;
+public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive) {
+    static final String FILE = "manifest";
+    private static final int VERSION = 3;
 
     /** One service: a stretch of its log and, unless it starts from nothing, a snapshot. */
     record Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {}
@@ -42,6 +44,10 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
         return fundsParts().stream().map(Part::end).toList();
+    }
+
+    NoteBackup note() {
+        return new NoteBackup(fundsEnds().stream().map(Cursor::position).toList());
     }
 
     List<Part> fundsParts() {
@@ -76,16 +82,22 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts) {
         return new Manifest(
                 stamp,
                 version == 1 ? stamp : in.i64(),
-                in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))));
+                in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))),
+                version >= 3 && in.flag());
     }
 
     void write(Folder root) {
         RecordFile.replace(
                 root,
                 FILE,
-                new Encoder().varint(VERSION).i64(stamp).i64(wholeStamp).list(parts, (part, out) -> {
-                    part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
-                    part.end().write(out);
-                }));
+                new Encoder()
+                        .varint(VERSION)
+                        .i64(stamp)
+                        .i64(wholeStamp)
+                        .list(parts, (part, out) -> {
+                            part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
+                            part.end().write(out);
+                        })
+                        .flag(isInArchive));
     }
 }

@@ -1,11 +1,11 @@
 package kestrel.operations;
 
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +48,7 @@ public final class Restore {
     private final ClusterFolder saved;
     private final Folder root;
     private final Manifest manifest;
-    private final Map<String, Disk> archives;
+    private final EarlierRecord record;
     private final ArchivedLogs archived;
     private final ArchivedLogs.Reach reach;
     private final long untilStamp;
@@ -63,12 +63,19 @@ public final class Restore {
      */
     public Restore(Path backup, Map<String, Disk> archives, long untilStamp) {
         this.backup = backup;
-        this.archives = archives;
+
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
         manifest = Manifest.read(backup, root);
         BackupCheck.requireWhole(root, manifest);
-        FolderEdits.requireRestorable(saved);
+        FolderEdits.requireRestorable(saved, !manifest.isInArchive());
+        // An archive that is not to be replayed still has what came before.
+        Map<String, Disk> known = new LinkedHashMap<>(archives);
+        if (archives.isEmpty() || manifest.isInArchive()) {
+            known.putAll(ArchivePlace.notedIn(saved));
+        }
+        record = new EarlierRecord(manifest, saved.file(), known);
+        record.requireLedger(root.disk(), false);
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(
                 manifest.fundsEnds(),
@@ -82,6 +89,11 @@ public final class Restore {
         // A forced recovery has seen that a log went on, and has listed the others' later entries as undone.
         reach = all.until(Math.min(untilStamp - 1, manifest.isEven() ? Long.MAX_VALUE : all.stamp()));
         this.untilStamp = untilStamp;
+    }
+
+    /** Reads all of the ledger that the backup leaves to the archive. A restore leaves that to the venue's routine checks. */
+    public void checkArchivedLedger() {
+        record.requireLedger(root.disk(), true);
     }
 
     public Instant backupTime() {
@@ -221,15 +233,7 @@ public final class Restore {
 
     /** Fills the new history's archive with what came before the backup's logs, and returns where each then starts. */
     private List<Origin> inherit(ClusterFolder folder, List<Origin> origins) {
-        // An archive that is not to be replayed has that too.
-        EarlierRecord record =
-                new EarlierRecord(manifest, saved.file(), archives.isEmpty() ? ArchivePlace.notedIn(saved) : archives);
-        Disk archive = new ArchivePlace(folder).open();
-        try {
-            record.copyTo(archive);
-        } catch (UncheckedIOException e) {
-            throw new CommandException("the requests from before the backup cannot be copied: " + e.getMessage(), e);
-        }
+        Disk archive = record.handTo(folder);
         return origins.stream().map(origin -> record.earliest(origin, archive)).toList();
     }
 

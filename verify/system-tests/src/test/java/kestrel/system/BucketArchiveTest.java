@@ -251,6 +251,36 @@ class BucketArchiveTest {
     }
 
     @Test
+    void aVenueIsRestoredFromItsBucketAlone() throws IOException {
+        String trades;
+        try (TestCluster cluster = new TestCluster(
+                scratch.resolve("alone"),
+                "--set=segment_bytes=4096",
+                "--set=snapshot_interval_ms=200",
+                "--set=restore_copy_bytes=0")) {
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "alone").output();
+            cluster.upAndFund();
+            while (cluster.firstLedgerFile("settlement-0") < 20_000) {
+                cluster.trade(1000);
+            }
+            cluster.succeed("backup");
+            cluster.trade(100);
+            trades = cluster.succeed("trades");
+            cluster.succeed("down");
+        }
+        Path key = Files.move(scratch.resolve("alone/credentials/archive.toml"), scratch.resolve("alone.toml"));
+        ClusterFolder.deleteTree(scratch.resolve("alone"));
+
+        Invocation.in(scratch.resolve("heir"), "restore", "--from=" + key).output();
+        try (TestCluster heir = new TestCluster(ClusterFolder.open(scratch.resolve("heir")))) {
+            assertThat(heir.succeed("archive")).contains("still needed");
+            heir.succeed("up");
+            assertThat(heir.succeed("trades")).isEqualTo(trades);
+            TestCluster.await(() -> !heir.succeed("archive").contains("still needed"));
+        }
+    }
+
+    @Test
     void aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole() throws IOException {
         Path backup = scratch.resolve("grown-backup");
         String trades;

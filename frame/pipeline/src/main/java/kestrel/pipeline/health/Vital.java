@@ -41,7 +41,10 @@ public enum Vital {
     ASSET_FEES("asset", "Units in the venue's own account."),
 
     SICK("cause", "Whether the process is passed over, for this cause, while others can serve."),
-    PAIR_PAUSED_UNTIL_SECONDS("pair", "For a pair that its breaker has paused: when that ends, since the Unix epoch.");
+    PAIR_PAUSED_UNTIL_SECONDS("pair", "For a pair that its breaker has paused: when that ends, since the Unix epoch."),
+    BACKUP_AGE_SECONDS(
+            "", "Time since the latest backup in this process's archive began, or since it first wanted one."),
+    BACKUP_INTERVAL_SECONDS("", "The time that should pass between backups.");
 
     private final String label;
     private final String help;

@@ -66,6 +66,8 @@ public enum MessageType {
     ASK_UPTIME,
     /** Gives the leader of partition 0 a {@link StopRequest}. */
     ASK_STOP_LEASE,
+    /** Gives the leader of partition 0 the ends of a backup that a process has taken. */
+    NOTE_BACKUP,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
     HOLD,
     /** Opens, carries or closes one of {@link Tunnels}. */

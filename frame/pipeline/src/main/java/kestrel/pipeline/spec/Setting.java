@@ -77,6 +77,10 @@ public enum Setting {
      * rate. Turn it on where no request may ever expire (journal/histories.md).
      */
     ARCHIVE_FUNDS_LOG(0, 0),
+    /** The time between backups into the archive, which bounds what a restore replays. With 0 none is taken. */
+    BACKUP_INTERVAL_MS(600_000, 0),
+    /** What a restore copies of the old archive. The restored venue copies the rest while it runs. */
+    RESTORE_COPY_BYTES(256 << 20, 0),
     /** The time between background checks of each log and its snapshots. */
     SCRUB_INTERVAL_MS(600_000, 1),
     /** The most that a process writes of snapshots each second, unless requests change pages faster than that. */

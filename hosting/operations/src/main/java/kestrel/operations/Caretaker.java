@@ -1,0 +1,134 @@
+package kestrel.operations;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.HeirDisk;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
+import kestrel.platform.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process's slow errands in the archive, on a thread of their own. It copies what a restored venue inherits and, where the process
+ * holds settlement, takes the backups that are due. Nothing waits for it, and what fails is tried again.
+ */
+public final class Caretaker {
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ClusterFolder folder;
+    private final String process;
+    private final Supplier<Vitals> vitals;
+    private final Consumer<String> notes;
+    private final Duration interval;
+    private final Duration pause;
+    /** When the latest backup was begun or, with none, when one was first wanted. Null while this process takes none. */
+    private volatile @Nullable Instant backedUp;
+
+    private String problem = "";
+
+    /** @param vitals blocks for the process's own */
+    public Caretaker(ClusterFolder folder, String process, Supplier<Vitals> vitals, Consumer<String> notes) {
+        this.folder = folder;
+        this.process = process;
+        this.vitals = vitals;
+        this.notes = notes;
+        interval = Duration.ofMillis(folder.file().tuning().get(Setting.BACKUP_INTERVAL_MS));
+        pause = interval.isZero() ? LONGEST_PAUSE : Collections.min(List.of(LONGEST_PAUSE, interval.dividedBy(4)));
+    }
+
+    public void start() {
+        Thread.ofPlatform().name("caretaker").daemon().start(() -> {
+            attempt(this::inherit);
+            while (true) {
+                // Twins that share an archive take turns by chance.
+                LockSupport.parkNanos(
+                        pause.toNanos() + ThreadLocalRandom.current().nextLong(pause.toNanos()));
+                attempt(() -> {
+                    inherit();
+                    backUpIfDue();
+                });
+            }
+        });
+    }
+
+    public Vitals addTo(Vitals out) {
+        Instant since = backedUp;
+        if (since != null) {
+            out.add(Vital.BACKUP_AGE_SECONDS, ChronoUnit.MICROS.between(since, Instant.now()));
+            out.add(Vital.BACKUP_INTERVAL_SECONDS, interval.toNanos() / 1000);
+        }
+        return out;
+    }
+
+    private void attempt(Runnable errand) {
+        try {
+            errand.run();
+            problem = "";
+        } catch (RuntimeException e) {
+            if (problem.isEmpty()) {
+                problem = String.valueOf(e.getMessage());
+                notes.accept("cannot take a backup, or copy an old archive, and will try again: " + problem);
+            }
+        }
+    }
+
+    private void inherit() {
+        ArchivePlace place = new ArchivePlace(folder);
+        if (place.open() instanceof HeirDisk heir) {
+            for (String pending : heir.pendingFolders()) {
+                String service =
+                        pending.replaceAll("^.*/|-index$", "").replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
+                if (holds(service) && place.isUsedBy(process) && heir.copyRest(pending, process)) {
+                    notes.accept("has copied " + pending + " from the old archive");
+                }
+            }
+        }
+    }
+
+    private void backUpIfDue() {
+        if (interval.isZero() || !holds(ServiceNames.SETTLEMENT)) {
+            backedUp = null;
+            return;
+        }
+        Disk archive = new ArchivePlace(folder).open();
+        // Storage may be mounted as late as the first trade, and would hide what was written before.
+        if (archive.canChangeFiles()
+                && !archive.isMounted()
+                && vitals.get().get(Vital.SERVICE_TRADES_TOTAL, ServiceNames.SETTLEMENT) == 0) {
+            return;
+        }
+        Instant now = Instant.now();
+        Instant before = Objects.requireNonNullElse(backedUp, now);
+        backedUp = before;
+        // One that a wrong clock has dated far ahead must not put off the next.
+        Instant latest = new ArchivedBackups(archive).latest(now.plus(interval)).orElse(before);
+        backedUp = latest;
+        if (now.isAfter(latest.plus(interval))) {
+            try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));
+                    Site site = new Site(cluster, STEP_TIMEOUT)) {
+                notes.accept("has taken a backup, up to "
+                        + ArchivedBackups.take(site).time());
+                backedUp = now;
+            }
+        }
+    }
+
+    private boolean holds(String service) {
+        return vitals.get().all(Vital.SERVICE_LIVE).stream()
+                .anyMatch(copy -> copy.label().equals(service));
+    }
+}

@@ -1,0 +1,115 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import kestrel.runtime.FolderDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A venue that nobody has backed up can be restored from its archive alone. */
+@Timeout(600)
+class ScheduledBackupTest {
+    private static final String FIRST = "0".repeat(20) + ".segment";
+
+    @TempDir
+    Path files = Path.of("");
+
+    @Test
+    void theRestoredVenueTradesAtOnceAndThenDoesWithoutTheOldArchive() throws IOException {
+        Path archive = files.resolve("old/archive");
+        String trades;
+        try (TestCluster old = start("--set=backup_interval_ms=2000", "--set=restore_copy_bytes=0")) {
+            Instant traded = Instant.now();
+            // By then the earlier ones have expired.
+            TestCluster.await(() -> backups().size() == 2
+                    && backups().stream()
+                            .allMatch(backup ->
+                                    backup.resolve("manifest").toFile().lastModified() > traded.toEpochMilli() + 2000));
+            old.trade(200);
+            trades = old.succeed("trades");
+            old.succeed("down");
+        }
+        try (Stream<Path> held = Files.walk(archive.resolve("backups"))) {
+            assertThat(held).noneMatch(file -> file.endsWith("operator.toml") || file.endsWith("settlement/" + FIRST));
+        }
+
+        Invocation restore = Invocation.in(files.resolve("new"), "restore", "--from=" + archive);
+        assertThat(restore.err()).contains("will copy its older records from " + archive);
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            assertThat(restored.folder.archiveDir().resolve("ledger/" + FIRST)).doesNotExist();
+            assertThat(restored.succeed("archive")).contains("still needed, for ledger");
+            Path away = Files.move(archive, files.resolve("away"));
+            assertThat(restored.run("up").err()).contains("still in the old archive, which cannot be read here");
+            Files.move(away, archive);
+
+            restored.succeed("up");
+            assertThat(restored.succeed("trades")).isEqualTo(trades);
+            restored.succeed("venue open");
+            restored.trade(200);
+            TestCluster.await(() -> !restored.succeed("archive").contains("still needed"));
+            ClusterFolder.deleteTree(archive);
+            assertThat(restored.succeed("trades")).startsWith(trades).isNotEqualTo(trades);
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void onlyTheCheckReadsAllOfTheLedgerAndARestoreNeedsItsStart() throws IOException {
+        try (TestCluster old = start("--set=backup_interval_ms=0", "--tls")) {
+            assertThat(check().err()).contains("neither a backup nor an archive that has one");
+            Files.delete(old.folder.credentialFile("operator"));
+            old.succeed("backup");
+        }
+        assertThat(check().err()).contains("no certificate for 127.0.0.1");
+        Path ledger = files.resolve("old/archive/ledger");
+
+        Files.delete(ledger.resolve(FolderDisk.readOnly(ledger).list("").get(1)));
+        assertThat(check().err()).containsPattern("damaged or missing at position [1-9]");
+        Invocation.in(files.resolve("new"), "restore", "--from=" + backups().getLast())
+                .output();
+
+        Files.delete(ledger.resolve(FIRST));
+        assertThat(Invocation.in(
+                                files.resolve("none"),
+                                "restore",
+                                "--from=" + backups().getLast())
+                        .err())
+                .contains("damaged or missing at position 0");
+    }
+
+    /** With several segments of the ledger left to the archive. */
+    private TestCluster start(String... options) {
+        Stream<String> small = Stream.of(
+                "--set=segment_bytes=4096", "--set=funds_segment_bytes=16384", "--set=snapshot_interval_ms=300");
+        TestCluster cluster = new TestCluster(
+                files.resolve("old"), Stream.concat(small, Stream.of(options)).toArray(String[]::new));
+        cluster.upAndFund();
+        while (FolderDisk.readOnly(cluster.folder.archiveDir()).list("ledger").size() < 8) {
+            cluster.trade(1000);
+        }
+        long end = cluster.logOf("settlement-0", "settlement").end();
+        TestCluster.await(() -> cluster.logOf("settlement-0", "settlement").snapshots().stream()
+                .anyMatch(kept -> kept.header().output().position() >= end));
+        return cluster;
+    }
+
+    private List<Path> backups() {
+        Path folder = files.resolve("old/archive/backups");
+        return FolderDisk.readOnly(folder).list("").stream()
+                .map(folder::resolve)
+                .toList();
+    }
+
+    private Invocation check() {
+        return Invocation.of("restore", "--from=" + files.resolve("old/archive"));
+    }
+}

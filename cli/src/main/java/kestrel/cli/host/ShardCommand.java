@@ -1,9 +1,14 @@
 package kestrel.cli.host;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import kestrel.cli.options.SiteOptions;
 import kestrel.operations.Asides;
 import kestrel.operations.Growth;
 import kestrel.operations.HotShards;
+import kestrel.operations.ShardRebuild;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,13 +16,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "shard",
-        description = "Moves shards between processes, gives one room, or sets one aside.",
+        description = "Moves shards between processes, gives one room, sets one aside, or rebuilds one.",
         subcommands = {
             ShardCommand.Move.class,
             ShardCommand.Spread.class,
             ShardCommand.Isolate.class,
             ShardCommand.PutAside.class,
-            ShardCommand.TakeBack.class
+            ShardCommand.TakeBack.class,
+            ShardCommand.Rebuild.class
         })
 public final class ShardCommand {
     private ShardCommand() {}
@@ -40,6 +46,33 @@ public final class ShardCommand {
         public void run() {
             options.use(site -> new Growth(site).move(shard, from, to));
             System.out.println("the twin is on " + to);
+        }
+    }
+
+    @Command(
+            name = "rebuild",
+            description =
+                    "Rebuilds shards whose twins are both lost, from a backup and the archive, while the others trade.")
+    static final class Rebuild implements Runnable {
+        @Mixin
+        SiteOptions options = new SiteOptions();
+
+        @Parameters(paramLabel = "SHARD", description = "Their numbers, or transfers. Default: all that need it.")
+        List<String> shards = new ArrayList<>();
+
+        @Option(names = "--from", paramLabel = "B", description = "A backup, if this host's archive has none.")
+        @Nullable
+        Path backup;
+
+        @Override
+        public void run() {
+            options.use(site -> {
+                List<String> rebuilt = ShardRebuild.run(site, shards, backup);
+                System.out.println(
+                        rebuilt.isEmpty()
+                                ? "nothing needs rebuilding: a twin is live"
+                                : "rebuilt " + String.join(", ", rebuilt));
+            });
         }
     }
 

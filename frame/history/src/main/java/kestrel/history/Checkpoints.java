@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.log.Cursor;
+import kestrel.log.DiskCopy;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
@@ -15,7 +16,6 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
-import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import kestrel.platform.Worker;
 import kestrel.protocol.Encoder;
@@ -39,7 +39,6 @@ public final class Checkpoints {
     /** A large state is copied more seldom, so that 40 shards' checkpoints stay under a tenth of the funds log. */
     private static final int STEP_PER_STATE = 400;
 
-    /** A log's sync can wait behind each piece. */
     private static final int PIECE_BYTES = 256 * 1024;
 
     /**
@@ -145,7 +144,7 @@ public final class Checkpoints {
             if (!host.tuning().hasArchiveRoom(shard.disk().freeBytes() - from.size())) {
                 return null;
             }
-            copy(from, shard.disk(), partial);
+            DiskCopy.copy(from, from.size(), shard.disk(), partial);
         }
         SnapshotFile.verify(shard, partial);
         if (!shard.disk().renameIfAbsent(partial, shard.numbered(now.micros, SUFFIX))) {
@@ -153,16 +152,6 @@ public final class Checkpoints {
         }
         shard.sync();
         return now;
-    }
-
-    private static void copy(DiskFile from, Disk disk, String path) {
-        byte[] piece = new byte[PIECE_BYTES];
-        try (DiskFile to = disk.create(path)) {
-            for (long at = 0; at < from.size(); at += piece.length) {
-                to.write(at, piece, 0, from.read(at, piece, 0, piece.length));
-                to.sync();
-            }
-        }
     }
 
     /** A checkpoint is of no use once the funds log after it has gone. Those of twins that have left this host go by age too. */

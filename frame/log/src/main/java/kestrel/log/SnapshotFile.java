@@ -31,7 +31,7 @@ public final class SnapshotFile {
     }
 
     /** Whether it exists and every checksum holds, whatever the records say. */
-    static boolean isIntact(Folder folder, String path) {
+    public static boolean isIntact(Folder folder, String path) {
         if (!folder.disk().exists(path)) {
             return false;
         }

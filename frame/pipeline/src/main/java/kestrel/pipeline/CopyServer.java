@@ -156,7 +156,7 @@ final class CopyServer {
         }
     }
 
-    private static void readPiece(Snapshots snapshots, Snapshots.Kept kept, long offset, Encoder out) {
+    static void readPiece(Snapshots snapshots, Snapshots.Kept kept, long offset, Encoder out) {
         String path = snapshots.path(kept.number());
         if (snapshots.folder().disk().exists(path)) {
             try (DiskFile file = snapshots.folder().disk().open(path)) {

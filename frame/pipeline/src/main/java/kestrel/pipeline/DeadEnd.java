@@ -1,6 +1,7 @@
 package kestrel.pipeline;
 
 import java.util.List;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Platform;
 
 /** Says why a twin stays down, once the cause has outlasted what a start or a failover explains. */
@@ -25,7 +26,9 @@ final class DeadEnd {
 
     void onTrimmed(String log, List<String> twins) {
         observe("the " + log + " log is trimmed past what this twin holds, and " + String.join(" or ", twins)
-                + " has given it no snapshot. Start that twin, put either's data back, or restore a backup");
+                + " has given it no snapshot. Start that twin, put either's data back, or "
+                + (service.equals(ServiceNames.SETTLEMENT) ? "" : "run kestrel shard rebuild, or failing that ")
+                + "restore a backup");
     }
 
     void onAheadOf(List<String> logs) {

@@ -47,6 +47,7 @@ public final class Host {
     private final StreamServer streamServer;
     private final Map<String, Source> sources = new TreeMap<>();
     final Pins pins;
+    final Rebuilds rebuilds;
     final Garbage garbage;
     private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
@@ -112,6 +113,7 @@ public final class Host {
         mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
         mesh.onLinkChange(holders::remove);
         pins = new Pins(mesh);
+        rebuilds = new Rebuilds(mesh, sources::get);
         garbage = new Garbage(mesh.platform()::collectGarbage);
     }
 

@@ -155,6 +155,7 @@ public final class Store<M extends StateMachine> {
     /** Loads run on several workers, one after another. */
     private volatile boolean hasLoaded;
 
+    private @Nullable Link offer;
     private int fetches;
     private long fetchAt;
     private long tickAt;
@@ -276,16 +277,31 @@ public final class Store<M extends StateMachine> {
      * A log of choices that goes on from the snapshot is kept.
      */
     public void replaceWith(Predicate<SnapshotHeader> useful) {
+        if (offer != null && mayFetch()) {
+            replaceFrom(offer, service, _ -> true);
+            offer = null;
+        }
         replaceFrom(owner.peers(), service, useful);
     }
 
     /** As {@link #replaceWith}, from the holders of a service whose log this one's continues. */
     public void replaceFrom(List<String> peers, String theirService, Predicate<SnapshotHeader> useful) {
-        if (fetching || snapshots == null || peers.isEmpty() || host.platform().nanos() < fetchAt) {
-            return;
+        if (mayFetch() && !peers.isEmpty()) {
+            replaceFrom(host.mesh().link(peers.get(fetches++ % peers.size())), theirService, useful);
         }
+    }
+
+    private boolean mayFetch() {
+        return !fetching && snapshots != null && host.platform().nanos() >= fetchAt;
+    }
+
+    /** A twin at a dead end is nearly always asking its peer, so this waits for its turn. */
+    void takeOffered(Link tool) {
+        offer = tool;
+    }
+
+    private void replaceFrom(Link peer, String theirService, Predicate<SnapshotHeader> useful) {
         fetching = true;
-        Link peer = host.mesh().link(peers.get(fetches++ % peers.size()));
         AtomicReference<SnapshotHeader> offered = new AtomicReference<>();
         boolean mayKeepLog = owner.holdsChoices() && theirService.equals(service);
         new SnapshotFetch(
@@ -445,6 +461,11 @@ public final class Store<M extends StateMachine> {
     /** Whether consumers are served from the archive. A lane that funds has left behind takes a snapshot instead. */
     public boolean isArchived() {
         return archiver != null && service.equals(ServiceNames.SETTLEMENT);
+    }
+
+    /** Whether that lane is being rebuilt from the archive. */
+    public boolean isArchivedFor(int lane) {
+        return archiver != null && host.rebuilds.servesArchive(lane);
     }
 
     List<String> peers() {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import kestrel.log.DiskCopy;
 import kestrel.log.Segments;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
@@ -24,7 +25,7 @@ import kestrel.platform.DiskFile;
 public final class InheritedFiles {
     private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index)");
     private static final int DIGITS = 20;
-    private static final int PIECE_BYTES = 1 << 20;
+
     private static final long RELIST_NANOS = 60_000_000_000L;
 
     private record Listed(NavigableSet<String> names, long atNanos) {}
@@ -85,15 +86,9 @@ public final class InheritedFiles {
         long size;
         // A file left under this name may also be linked into the archive, so it must not be emptied.
         heir.delete(partial);
-        try (DiskFile from = open(folder, name);
-                DiskFile to = heir.create(partial)) {
+        try (DiskFile from = open(folder, name)) {
             size = Math.min(from.size(), mostBytes(folder, name));
-            byte[] piece = new byte[(int) Math.min(PIECE_BYTES, size)];
-            for (long at = 0; at < size; at += piece.length) {
-                to.write(at, piece, 0, from.read(at, piece, 0, (int) Math.min(piece.length, size - at)));
-                // A log's sync can wait behind this one.
-                to.sync();
-            }
+            DiskCopy.copy(from, size, heir, partial);
         }
         if (!heir.renameIfAbsent(partial, path)) {
             heir.delete(partial);

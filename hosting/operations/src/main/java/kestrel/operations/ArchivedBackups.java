@@ -27,6 +27,7 @@ import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
+import kestrel.log.DiskCopy;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
@@ -121,6 +122,14 @@ public final class ArchivedBackups {
         }
     }
 
+    /** The folders of those that are finished. */
+    List<String> paths() {
+        return all().stream()
+                .filter(this::isFinished)
+                .map(ArchivedBackups::path)
+                .toList();
+    }
+
     /** When the last finished one before a time was begun. */
     Optional<Instant> latest(Instant before) {
         return all().reversed().stream()
@@ -195,14 +204,7 @@ public final class ArchivedBackups {
         try (DiskFile file = archive.open(path + "/" + CONTENTS)) {
             contents = new String(piece, 0, file.read(0, piece, 0, piece.length), UTF_8);
         }
-        contents.lines().forEach(name -> {
-            try (DiskFile from = archive.open(path + "/" + name);
-                    DiskFile copy = to.create(name)) {
-                for (long at = 0; at < from.size(); at += piece.length) {
-                    copy.write(at, piece, 0, from.read(at, piece, 0, piece.length));
-                }
-            }
-        });
+        contents.lines().forEach(name -> DiskCopy.copy(archive, path + "/" + name, to, name));
     }
 
     private static String path(Instant time) {

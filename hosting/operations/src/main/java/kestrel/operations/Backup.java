@@ -253,7 +253,7 @@ public final class Backup {
     }
 
     /** Grows with every entry that a service takes, whether or not that has anything for it. */
-    private static long age(SnapshotHeader header) {
+    static long age(SnapshotHeader header) {
         return header.output().position()
                 + header.inputs().stream().mapToLong(Cursor::position).sum();
     }

@@ -16,6 +16,7 @@ class ChaosFaultsTest {
         "kill-funds-leader --door http, faults",
         "torn-tail-funds-leader, faults",
         "old-disk-matching, faults",
+        "lose-shard, rebuilt_shards",
         "cut-from-gateways, elections"
     })
     void theClusterKeepsItsPromisesThrough(String scenario, String figures) {

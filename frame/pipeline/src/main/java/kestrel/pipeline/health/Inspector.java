@@ -1,9 +1,13 @@
 package kestrel.pipeline.health;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.Snapshots;
+import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.SnapshotFetch;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
@@ -32,6 +36,7 @@ public final class Inspector implements Agent {
     private final Mesh mesh;
     private final Upstreams upstreams;
     private final Leaders leaders;
+    private final Map<String, Snapshots> offered = new HashMap<>();
     private @Nullable Worker worker;
 
     public Inspector(Platform platform, ClusterSpec spec) {
@@ -68,6 +73,23 @@ public final class Inspector implements Agent {
     public void hold(String process) {
         mesh.link(process).begin(MessageType.HOLD);
         mesh.link(process).send();
+    }
+
+    /** Sends a message that has no answer, if the link is open. */
+    public void tell(String process, MessageType type, Encoder message) {
+        if (isConnected(process)) {
+            mesh.link(process).begin(type).raw(message);
+            mesh.link(process).send();
+        }
+    }
+
+    /** Offers a twin at a dead end the newest of these snapshots. See {@link Rebuilds}. */
+    public void offer(String process, String service, Snapshots files) {
+        if (offered.isEmpty()) {
+            Rebuilds.serveSnapshots(mesh, offered::get);
+        }
+        offered.put(service, files);
+        tell(process, MessageType.OFFER_SNAPSHOT, new Encoder().text(service));
     }
 
     /** Takes the processes of a cluster file that has been read again, if it has a new funds partition. */

@@ -70,6 +70,10 @@ public enum MessageType {
     NOTE_BACKUP,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */
     HOLD,
+    /** Asks a funds member to serve these lanes from its archive too, while the caller's link stays open. */
+    SERVE_ARCHIVE,
+    /** Tells a twin at a dead end to fetch a snapshot from the caller. */
+    OFFER_SNAPSHOT,
     /** Opens, carries or closes one of {@link Tunnels}. */
     TUNNEL,
     /** Asks a shard's twin for a page of its resting orders. */

@@ -325,7 +325,10 @@ final class Subscription {
     }
 
     private boolean isTrimmed() {
-        return position < log.start() && !source.store().isArchived() && spec.lane() != StreamSpec.WHOLE_WITH_ARCHIVE;
+        return position < log.start()
+                && !source.store().isArchived()
+                && !source.store().isArchivedFor(spec.lane())
+                && spec.lane() != StreamSpec.WHOLE_WITH_ARCHIVE;
     }
 
     private void releaseBlock() {

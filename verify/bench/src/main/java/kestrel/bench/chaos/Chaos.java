@@ -93,6 +93,7 @@ public final class Chaos {
         Map<String, Scenario> all = new LinkedHashMap<>();
         all.put("random", new RandomMix());
         all.put("overload", new Overload());
+        all.put("lose-shard", new LostShard());
         all.put("long-run", new LongRun());
         all.put("snapshot-stall", new SnapshotStall());
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));

@@ -1,0 +1,28 @@
+package kestrel.log;
+
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
+
+/** Copies a file from one disk to another, durably. */
+public final class DiskCopy {
+    /** A log's sync can wait behind each piece. */
+    private static final int PIECE_BYTES = 256 * 1024;
+
+    private DiskCopy() {}
+
+    public static void copy(Disk from, String path, Disk to, String newPath) {
+        try (DiskFile file = from.open(path)) {
+            copy(file, file.size(), to, newPath);
+        }
+    }
+
+    public static void copy(DiskFile from, long bytes, Disk to, String newPath) {
+        byte[] piece = new byte[(int) Math.min(PIECE_BYTES, bytes)];
+        try (DiskFile copy = to.create(newPath)) {
+            for (long at = 0; at < bytes; at += piece.length) {
+                copy.write(at, piece, 0, from.read(at, piece, 0, (int) Math.min(piece.length, bytes - at)));
+                copy.sync();
+            }
+        }
+    }
+}

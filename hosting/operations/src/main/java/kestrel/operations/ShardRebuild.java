@@ -1,0 +1,179 @@
+package kestrel.operations;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import kestrel.audit.Patience;
+import kestrel.audit.RemoteCluster;
+import kestrel.audit.Survey;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.log.DiskCopy;
+import kestrel.log.Folder;
+import kestrel.log.Snapshots;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.protocol.Encoder;
+import kestrel.runtime.FolderDisk;
+import org.jspecify.annotations.Nullable;
+
+/** Brings back lanes whose twins have both lost their data, while the others trade. {@link kestrel.pipeline.Rebuilds} is the processes' part. */
+public final class ShardRebuild {
+    private final Site site;
+    private final Wiring wiring;
+
+    private ShardRebuild(Site site) {
+        this.site = site;
+        wiring = site.survey().wiring();
+    }
+
+    /**
+     * Returns the services that it has rebuilt, once they trade.
+     *
+     * @param names of shards or the transfer lane. With none, all that need it
+     * @param backup one more to choose a snapshot from
+     */
+    public static List<String> run(Site site, List<String> names, @Nullable Path backup) {
+        ShardRebuild rebuild = new ShardRebuild(site);
+        List<Integer> lanes = rebuild.awaitLost(names);
+        Path scratch = RemoteCluster.newScratchFolder();
+        try {
+            if (!lanes.isEmpty()) {
+                rebuild.seed(
+                        lanes,
+                        backup,
+                        new Folder(
+                                FolderDisk.unsynced(scratch),
+                                "",
+                                site.folder.file().id()));
+                rebuild.replay(lanes);
+            }
+        } finally {
+            ClusterFolder.deleteTree(scratch);
+        }
+        return lanes.stream().map(rebuild.wiring::service).toList();
+    }
+
+    /** Waits until each lane either trades, or has only twins that say that they cannot catch up. */
+    private List<Integer> awaitLost(List<String> names) {
+        List<Integer> asked = names.isEmpty()
+                ? IntStream.rangeClosed(0, wiring.shards()).boxed().toList()
+                : names.stream()
+                        .map(name -> Growth.indexOf(wiring, name))
+                        .distinct()
+                        .toList();
+        if (asked.stream().anyMatch(wiring::isSettlement)) {
+            throw new CommandException(
+                    "settlement cannot be rebuilt, since its inputs are not archived; restore the venue");
+        }
+        List<Integer> lost = new ArrayList<>();
+        site.await("the twins to say whether they can catch up", () -> {
+            Survey survey = site.survey();
+            lost.clear();
+            asked.stream().filter(lane -> !trades(survey, lane)).forEach(lost::add);
+            return lost.stream()
+                    .filter(lane -> !isAtDeadEnd(survey, lane))
+                    .findFirst()
+                    .map(lane -> wiring.service(lane)
+                            + (twins(survey, lane).isEmpty()
+                                    ? " runs nowhere; start " + String.join(" and ", wiring.twins(lane))
+                                            + ", on new machines if need be"
+                                    : " is still trying"));
+        });
+        return lost;
+    }
+
+    private void seed(List<Integer> lanes, @Nullable Path backup, Folder scratch) {
+        // Each funds log then has an entry after any snapshot, by which that is known to fit.
+        long stamp =
+                Backup.furthest(site.survey(), ServiceNames.funds(0)).status().watermark() + 1;
+        site.await("every partition to commit", () -> {
+            site.demand(stamp);
+            return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
+        });
+        OldSnapshots old = new OldSnapshots(site, site.survey(), backup);
+        Map<Integer, Snapshots> seeds = new TreeMap<>();
+        for (int lane : lanes) {
+            OldSnapshots.Found found = old.choose(lane);
+            Folder from = found.folder();
+            Progress.say("rebuilding " + wiring.service(lane) + " from "
+                    + (from == null ? "the venue's start" : found.path()));
+            if (from != null) {
+                Folder copy = scratch.in(wiring.service(lane));
+                DiskCopy.copy(from.disk(), found.path(), copy.disk(), copy.numbered(1, ".snapshot"));
+                seeds.put(lane, new Snapshots(copy, Progress::say));
+            }
+        }
+        site.await("the twins to take their snapshots", () -> {
+            Survey survey = site.survey();
+            List<String> lacking = new ArrayList<>();
+            seeds.forEach((lane, seed) -> twins(survey, lane).stream()
+                    .filter(twin -> !twin.status().live() && !has(twin, seed))
+                    .forEach(twin -> lacking.add(site.remote.inspect(inspector -> {
+                        inspector.offer(twin.process(), wiring.service(lane), seed);
+                        return twin.process() + " has yet to";
+                    }))));
+            return lacking.stream().findFirst();
+        });
+    }
+
+    /** Goes on for as long as some twin moves. */
+    private void replay(List<Integer> lanes) {
+        Encoder wanted = new Encoder().list(lanes, (lane, out) -> out.varint(lane));
+        Progress progress = new Progress("replaying the archive", 0);
+        Patience patience = new Patience(site.timeout());
+        while (true) {
+            // Each time, since a member may have restarted.
+            site.remote.inspect(inspector -> {
+                inspector.spec().processes().stream()
+                        .filter(process -> process.role() == Role.FUNDS)
+                        .forEach(member -> inspector.tell(member.name(), MessageType.SERVE_ARCHIVE, wanted));
+                return true;
+            });
+            Survey survey = site.survey();
+            List<Integer> behind =
+                    lanes.stream().filter(lane -> !trades(survey, lane)).toList();
+            if (behind.isEmpty()) {
+                return;
+            }
+            List<Long> reached = behind.stream()
+                    .flatMap(lane -> twins(survey, lane).stream())
+                    .map(twin -> twin.status().watermark())
+                    .toList();
+            Instant time = Manifest.timeOf(reached.stream().min(Long::compare).orElse(0L));
+            progress.update("at " + time);
+            if (!patience.waitMore(reached)) {
+                throw new CommandException(
+                        wiring.service(behind.getFirst()) + " gets no further than " + time
+                                + "; see kestrel status for a twin that is down or an archive that is damaged, and run this again");
+            }
+        }
+    }
+
+    /** A later snapshot does not count, since its log may not reach back far enough. */
+    private static boolean has(Survey.Copy twin, Snapshots seed) {
+        return twin.status().snapshots().stream()
+                .anyMatch(kept -> kept.header().equals(seed.kept().getLast().header()));
+    }
+
+    private boolean isAtDeadEnd(Survey survey, int lane) {
+        List<Survey.Copy> twins = twins(survey, lane);
+        return !twins.isEmpty()
+                && twins.stream().noneMatch(twin -> twin.status().deadEnd().isEmpty());
+    }
+
+    private boolean trades(Survey survey, int lane) {
+        return twins(survey, lane).stream().anyMatch(twin -> twin.status().live());
+    }
+
+    private List<Survey.Copy> twins(Survey survey, int lane) {
+        return survey.copies(wiring.service(lane));
+    }
+}

@@ -67,8 +67,8 @@ public final class Caretaker {
 
     public Vitals addTo(Vitals out) {
         Instant since = backedUp;
-        if (since != null) {
-            out.add(Vital.BACKUP_AGE_SECONDS, ChronoUnit.MICROS.between(since, Instant.now()));
+        if (holds(out, ServiceNames.SETTLEMENT)) {
+            out.add(Vital.BACKUP_AGE_SECONDS, since == null ? 0 : ChronoUnit.MICROS.between(since, Instant.now()));
             out.add(Vital.BACKUP_INTERVAL_SECONDS, interval.toNanos() / 1000);
         }
         return out;
@@ -92,7 +92,7 @@ public final class Caretaker {
             for (String pending : heir.pendingFolders()) {
                 String service =
                         pending.replaceAll("^.*/|-index$", "").replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
-                if (holds(service) && place.isUsedBy(process) && heir.copyRest(pending, process)) {
+                if (holds(vitals.get(), service) && place.isUsedBy(process) && heir.copyRest(pending, process)) {
                     notes.accept("has copied " + pending + " from the old archive");
                 }
             }
@@ -100,7 +100,7 @@ public final class Caretaker {
     }
 
     private void backUpIfDue() {
-        if (interval.isZero() || !holds(ServiceNames.SETTLEMENT)) {
+        if (interval.isZero() || !holds(vitals.get(), ServiceNames.SETTLEMENT)) {
             backedUp = null;
             return;
         }
@@ -127,8 +127,8 @@ public final class Caretaker {
         }
     }
 
-    private boolean holds(String service) {
-        return vitals.get().all(Vital.SERVICE_LIVE).stream()
+    private static boolean holds(Vitals vitals, String service) {
+        return vitals.all(Vital.SERVICE_LIVE).stream()
                 .anyMatch(copy -> copy.label().equals(service));
     }
 }

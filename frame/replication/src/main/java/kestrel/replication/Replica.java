@@ -113,12 +113,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
                         (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
         host.mesh().onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
             Encoder out = new Encoder();
-            Membership membership = membership();
-            new QuorumView(
-                            membership.equals(Membership.ALL) ? "" : group.name(membership.member()),
-                            membership.phase() == Membership.Phase.MAINTENANCE,
-                            census.present())
-                    .write(out);
+            consensus.quorumView(census.present()).write(out);
             answer.accept(out);
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {

@@ -41,9 +41,6 @@ public final class Readiness {
     /** A twin that is further behind would keep clients waiting once it is alone. */
     private static final long LAG_MICROS = 500_000;
 
-    /** A funds member is not live during an election, such as the one in which it hands over for its lease. */
-    private static final long ELECTION_NANOS = 3_000_000_000L;
-
     private final Site site;
     private final Survey survey;
     private final Map<String, QuorumView> outlooks = new TreeMap<>();
@@ -62,7 +59,10 @@ public final class Readiness {
     public static void await(Site site, String name) {
         ProcessSpec process = site.folder.member(name);
         Predicate<Wholeness> enough = enoughToLose(site, process);
-        await(site, name, readiness -> readiness.obstacle(process).or(() -> readiness.dataObstacle(process, enough)));
+        site.await("the others to cover for " + name, () -> {
+            Readiness now = new Readiness(site);
+            return now.obstacle(process).or(() -> now.dataObstacle(process, enough)).or(() -> now.leaseObstacle(process));
+        });
     }
 
     /** No part of a bucket goes with a process. But its host's folder may have what has yet to be moved there, unknown to any process. */
@@ -74,47 +74,53 @@ public final class Readiness {
         return ThisMachine.hosts(process) && !place.hasSegmentsInFolder() ? Wholeness::hasLog : Wholeness.WHOLE::equals;
     }
 
-    /** As {@link #await}, for a process that keeps its disk and its archive. One that does not serve may be what the others wait for, and a restart may be what brings an archive back. */
-    static void awaitRestart(Site site, String name) {
-        ProcessSpec process = site.folder.member(name);
-        await(
-                site,
-                name,
-                readiness -> readiness
-                        .obstacle(process)
-                        .or(() -> readiness.isLive(List.of(name))
-                                ? readiness.dataObstacle(process, Wholeness::hasLog)
-                                : Optional.empty()));
+    /**
+     * As {@link #await}, for processes that keep their disks and archives. Returns those that can stop, once any can. One that does not serve
+     * may be what the others wait for, and a restart may be what brings an archive back.
+     */
+    static List<String> awaitRestart(Site site, List<String> names) {
+        List<String> ready = new ArrayList<>();
+        site.await("the others to cover for " + names.getFirst(), () -> {
+            Readiness now = new Readiness(site);
+            List<String> obstacles = new ArrayList<>();
+            for (String name : names) {
+                now.restartObstacle(site.folder.member(name)).ifPresentOrElse(obstacles::add, () -> ready.add(name));
+            }
+            return ready.isEmpty() ? Optional.of(obstacles.getFirst()) : Optional.empty();
+        });
+        return ready;
     }
 
-    private static void await(Site site, String name, Function<Readiness, Optional<String>> obstacle) {
-        ProcessSpec process = site.folder.member(name);
-        AtomicLong servedNanos = new AtomicLong(System.nanoTime());
-        site.await("the others to cover for " + name, () -> {
-            Readiness now = new Readiness(site);
-            boolean live = now.serves(process);
-            if (live) {
-                servedNanos.set(System.nanoTime());
-            }
-            boolean mayBeInElection =
-                    now.outlooks.containsKey(name) && System.nanoTime() - servedNanos.get() < ELECTION_NANOS;
-            return obstacle.apply(now).or(() -> now.leaseObstacle(process, live || mayBeInElection));
-        });
+    private Optional<String> restartObstacle(ProcessSpec process) {
+        return obstacle(process)
+                .or(() -> isLive(List.of(process.name())) ? dataObstacle(process, Wholeness::hasLog) : Optional.empty())
+                .or(() -> leaseObstacle(process));
     }
 
     private boolean serves(ProcessSpec process) {
-        return process.role() == Role.GATEWAY
-                ? isLive(List.of(process.name()))
-                : Site.status(survey, process.name()).stream()
-                        .anyMatch(status ->
-                                status.live() || status.services().stream().anyMatch(ServiceStatus::live));
+        if (process.role() == Role.GATEWAY) {
+            return isLive(List.of(process.name()));
+        }
+        return votes(process)
+                || Site.status(survey, process.name()).stream()
+                        .anyMatch(status -> status.live() || status.services().stream().anyMatch(ServiceStatus::live));
+    }
+
+    /** No funds member is live during an election, however long that takes, but the quorum still needs this one. */
+    private boolean votes(ProcessSpec process) {
+        QuorumView own = outlooks.get(process.name());
+        return own != null
+                && own.recovered()
+                && survey.wiring().spec().members(process.partition()).stream()
+                        .map(outlooks::get)
+                        .noneMatch(outlook -> outlook != null && outlook.hasMarkedOut(process.name()));
     }
 
     /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
-    private Optional<String> leaseObstacle(ProcessSpec process, boolean serves) {
+    private Optional<String> leaseObstacle(ProcessSpec process) {
         String name = process.name();
         StopPermit permit = new StopPermit(site, survey);
-        if (!serves) {
+        if (!serves(process)) {
             var _ = permit.obstacle(name, List.of());
             return Optional.empty();
         }
@@ -132,7 +138,7 @@ public final class Readiness {
                     .map(List::of)
                     .orElse(others);
         }
-        return Stream.concat(survey.holders().values().stream(), Stream.of(Relays.of(site.folder.spec())))
+        return Stream.concat(survey.holders().values().stream(), relayGroups())
                 .filter(holders -> holders.contains(name))
                 .flatMap(List::stream)
                 .filter(other -> !other.equals(name))
@@ -140,12 +146,26 @@ public final class Readiness {
                 .toList();
     }
 
+    /** Relays cover for each other. And the links that a relay's stop breaks may be those of a shard's only running twin. */
+    private Stream<List<String>> relayGroups() {
+        List<String> relays = Relays.of(site.folder.spec());
+        Predicate<String> answers = survey.processes()::containsKey;
+        return Stream.concat(
+                Stream.of(relays),
+                relays.stream()
+                        .filter(answers)
+                        .flatMap(relay -> site.folder.members(Role.MATCHING).stream()
+                                .map(ProcessSpec::name)
+                                .filter(answers)
+                                .map(matching -> List.of(relay, matching))));
+    }
+
     private Optional<String> maintenanceObstacle(ProcessSpec process) {
         return Site.unless(
                 process.role() != Role.FUNDS
                         || survey.wiring().spec().members(process.partition()).stream()
                                 .map(outlooks::get)
-                                .allMatch(outlook -> outlook != null && outlook.inMaintenance()),
+                                .allMatch(outlook -> outlook != null && outlook.hasInMaintenance(process.name())),
                 "it has yet to be marked out for maintenance");
     }
 

@@ -1,5 +1,8 @@
 package kestrel.operations;
 
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,10 +27,15 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 
-/** Planned changes of leader, and restarts of one process at a time. */
+/** Planned changes of leader, and rolling restarts. */
 public final class Restarts {
     /** Peers dial a process again within 100 ms of its start, and must have done so before the next one stops. */
     private static final Duration REDIAL = Duration.ofMillis(300);
+
+    /** In the order of restarting. */
+    private enum Rank { DOWN, OUTSIDE_FUNDS, FOLLOWER, LEADER }
+
+    private record Turn(Rank rank, String group) {}
 
     private Restarts() {}
 
@@ -59,34 +67,57 @@ public final class Restarts {
         return leader;
     }
 
-    /** Restarts processes of this machine in turn, with the release that runs this command. Funds leaders go last. */
+    /** Restarts processes of this machine, with the release that runs this command. Funds leaders go last. */
     public static void roll(Site site, List<String> names) {
-        List<ProcessSpec> chosen = new ArrayList<>(
+        List<ProcessSpec> chosen = 
                 names.isEmpty()
                         ? site.folder.members().stream()
                                 .filter(ThisMachine::hosts)
                                 .toList()
-                        : names.stream().distinct().map(site.folder::member).toList());
+                        : names.stream().distinct().map(site.folder::member).toList();
         if (chosen.isEmpty()) {
             throw new CommandException("none of the cluster's processes has an address of this machine");
         }
         chosen.forEach(process -> requireRestartable(site.folder, process));
-        Survey survey = site.survey();
-        chosen.sort(Comparator.comparing((ProcessSpec process) ->
-                        site.cluster.processes().pid(process.name()).isPresent())
-                .thenComparing(process -> process.role() == Role.FUNDS)
-                .thenComparing(process -> Site.status(survey, process.name())
-                        .filter(ProcessStatus::leader)
-                        .isPresent()));
-        for (ProcessSpec process : chosen) {
-            List<String> one = List.of(process.name());
-            Readiness.awaitRestart(site, process.name());
-            site.cluster.processes().stop(one);
-            site.cluster.start(one, site.timeout());
-            LockSupport.parkNanos(REDIAL.toNanos());
-            Progress.say("restarted " + process.name());
-        }
+        inTurns(site, chosen).forEach(turn -> restartTogether(site, turn));
         site.remark("restart " + (chosen.size() == 1 ? chosen.getFirst().name() : chosen.size() + " processes"));
+    }
+
+    /**
+     * A zone's processes of one rank share a turn. If the whole cluster is on one host, each has its own, since processes that start
+     * would take the cores of those that cover for them.
+     */
+    private static Collection<List<String>> inTurns(Site site, List<ProcessSpec> processes) {
+        Survey survey = site.survey();
+        boolean spread = site.folder.spec().isSpread();
+        Map<Turn, List<String>> turns = new TreeMap<>(Comparator.comparing(Turn::rank).thenComparing(Turn::group));
+        for (ProcessSpec process : processes) {
+            Turn turn = new Turn(rank(site, survey, process), spread ? process.zone() : process.name());
+            turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(process.name());
+        }
+        return turns.values();
+    }
+
+    private static Rank rank(Site site, Survey survey, ProcessSpec process) {
+        if (site.cluster.processes().pid(process.name()).isEmpty()) {
+            return Rank.DOWN;
+        } else if (process.role() != Role.FUNDS) {
+            return Rank.OUTSIDE_FUNDS;
+        }
+        return Site.status(survey, process.name()).filter(ProcessStatus::leader).isPresent() ? Rank.LEADER : Rank.FOLLOWER;
+    }
+
+    /** Their leases keep apart any that cover for each other. */
+    private static void restartTogether(Site site, List<String> names) {
+        List<String> waiting = new ArrayList<>(names);
+        while (!waiting.isEmpty()) {
+            List<String> ready = Readiness.awaitRestart(site, waiting);
+            site.cluster.processes().stop(ready);
+            site.cluster.start(ready, site.timeout());
+            LockSupport.parkNanos(REDIAL.toNanos());
+            Progress.say("restarted " + String.join(", ", ready));
+            waiting.removeAll(ready);
+        }
     }
 
     private static Optional<String> tryHandOver(Site site, int partition, String old, String successor) {

@@ -44,14 +44,15 @@ final class StopPermit {
         if (now == null) {
             return Optional.of(process + " does not answer");
         }
-        if (logged.stream()
-                .anyMatch(lease -> lease.process().equals(process) && lease.holdsAt(now.plus(PROMISED.toNanos())))) {
-            return Optional.empty();
-        }
         StopRequest request = new StopRequest(new StopLease(process, now.plus(TERM.toNanos())), covers, lapsed);
-        return request.rivalAmong(logged)
+        // One that took its lease while it served nobody named no covers, so it may stand behind a rival's.
+        List<StopLease> ahead = logged.stream()
+                .takeWhile(lease -> !lease.process().equals(process) || !lease.holdsAt(now.plus(PROMISED.toNanos())))
+                .toList();
+        boolean holdsOne = ahead.size() < logged.size();
+        return request.rivalAmong(ahead)
                 .map(rival -> rival + " has been told that it can stop, and has yet to come back")
-                .or(() -> Optional.of(ask(request)));
+                .or(() -> holdsOne ? Optional.empty() : Optional.of(ask(request)));
     }
 
     private String ask(StopRequest request) {

@@ -1,5 +1,7 @@
 package kestrel.system;
 
+import kestrel.cluster.ailment.Ailment;
+import kestrel.pipeline.spec.ServiceNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -58,6 +60,44 @@ class StopLeaseTest {
             cluster.succeed("process replace", "funds-1", "--host=127.0.0.2");
             cluster.trade(10);
             cluster.succeed("audit");
+        }
+    }
+
+    /** The moment after a hand-over, made to last: the others have a leader, and this member has yet to hear from it. */
+    @Test
+    void aMemberBetweenLeadersMayStopOnlyOnceItIsInMaintenance() {
+        try (TestCluster cluster = new TestCluster(dir, "--set=mark_out_ms=600000", "--set=ailments=1")) {
+            cluster.upAndFund();
+            List<String> members = cluster.folder.spec().members(0);
+            members.forEach(name -> Ailment.cut(name.equals("funds-0") ? members : List.of("funds-0")).inflict(cluster.folder, name));
+            TestCluster.await(() -> members.stream().allMatch(name -> isLive(cluster, name) != name.equals("funds-0")));
+
+            Invocation asked = cluster.run("ready-to-stop", "funds-0", "--timeout=5");
+            assertThat(asked.code()).as(asked.out()).isNotZero();
+
+            members.forEach(name -> Ailment.NONE.inflict(cluster.folder, name));
+            loseDuringMaintenance(cluster, "funds-0", "funds-2");
+            cluster.trade(10);
+        }
+    }
+
+    private static boolean isLive(TestCluster cluster, String member) {
+        return cluster.logOf(member, ServiceNames.funds(0)).live();
+    }
+
+    @Test
+    void aZoneRestartsTogetherAndApartFromTheOthers() {
+        try (TestCluster cluster =
+                new TestCluster(dir, "--hosts=127.0.0.1/a,127.0.0.2/b,127.0.0.3/c", "--gateways=2")) {
+            cluster.upAndFund();
+            List<List<String>> waves = cluster.run("restart").err().lines()
+                    .filter(line -> line.startsWith("restarted "))
+                    .map(line -> List.of(line.substring("restarted ".length()).split(", ", -1)))
+                    .toList();
+            assertThat(waves.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.folder.names());
+            assertThat(waves).anyMatch(wave -> wave.size() > 1);
+            assertThat(waves).allMatch(wave -> wave.stream().map(name -> cluster.folder.member(name).zone()).distinct().count() == 1);
+            cluster.trade(10);
         }
     }
 

@@ -11,13 +11,30 @@ import kestrel.protocol.Encoder;
  * What one funds member would rely on if it led now. It tells whether a process can stop without an order being refused.
  *
  * @param uncounted the member that does not count by its log, or an empty text
- * @param inMaintenance whether that one has been put in maintenance
+ * @param absence why it does not
+ * @param recovered whether the member that answers has caught up since its start, and so votes
  * @param processes those that it hears from
  */
-public record QuorumView(String uncounted, boolean inMaintenance, Map<String, Health> processes) {
+public record QuorumView(String uncounted, Absence absence, boolean recovered, Map<String, Health> processes) {
+    public enum Absence {
+        /** All count, or one is on its way out or in. */
+        NONE,
+        MARKED_OUT,
+        MAINTENANCE
+    }
+
+    public boolean hasMarkedOut(String member) {
+        return absence == Absence.MARKED_OUT && uncounted.equals(member);
+    }
+
+    public boolean hasInMaintenance(String member) {
+        return absence == Absence.MAINTENANCE && uncounted.equals(member);
+    }
+
     public void write(Encoder out) {
         out.text(uncounted)
-                .flag(inMaintenance)
+                .code(absence)
+                .flag(recovered)
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
                         (process, item) -> process.getValue().write(item.text(process.getKey())));
@@ -25,10 +42,11 @@ public record QuorumView(String uncounted, boolean inMaintenance, Map<String, He
 
     public static QuorumView read(Decoder in) {
         String uncounted = in.text();
-        boolean inMaintenance = in.flag();
+        Absence absence = in.code(Absence.values());
+        boolean recovered = in.flag();
         Map<String, Health> processes = new TreeMap<>();
         in.list(item -> Map.entry(item.text(), Health.read(item)))
                 .forEach(process -> processes.put(process.getKey(), process.getValue()));
-        return new QuorumView(uncounted, inMaintenance, processes);
+        return new QuorumView(uncounted, absence, recovered, processes);
     }
 }

@@ -1,5 +1,8 @@
 package kestrel.replication.consensus;
 
+import java.util.Map;
+import kestrel.pipeline.health.Health;
+import kestrel.pipeline.stream.QuorumView;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -84,6 +87,19 @@ public final class Consensus {
     public boolean isCurrent() {
         return recovery == null
                 && (leader != null ? leader.isEstablished() : follower != null && follower.hasCaughtUp());
+    }
+
+    public QuorumView quorumView(Map<String, Health> present) {
+        Membership membership = log == null ? Membership.ALL : Membership.of(log.tail().epoch());
+        return new QuorumView(
+                membership.equals(Membership.ALL) ? "" : group.name(membership.member()),
+                switch (membership.phase()) {
+                    case OUT -> QuorumView.Absence.MARKED_OUT;
+                    case MAINTENANCE -> QuorumView.Absence.MAINTENANCE;
+                    case ALL, LEAVING, JOINING -> QuorumView.Absence.NONE;
+                },
+                recovery == null,
+                present);
     }
 
     /** Whether this member leads, but appends no more. */

@@ -10,9 +10,11 @@ public enum Action {
     CANCEL,
     REPLACE,
     MASS_CANCEL,
+    QUOTE,
+    PROTECT,
     /** No request, but the time in which a timer may cancel an account's orders. */
     TIMER,
-    /** No request, but the venue's taking one order off the book, which runs like one. */
+    /** No request, but the venue's taking one order or ladder off the book, which runs like one. */
     REMOVAL,
     /** No request, but a {@link Phase}, which runs like one. */
     PHASE;
@@ -28,6 +30,10 @@ public enum Action {
 
     boolean mayRest() {
         return this == GTC || this == POST_ONLY;
+    }
+
+    boolean isOfLadder() {
+        return this == QUOTE || this == PROTECT;
     }
 
     boolean amends() {

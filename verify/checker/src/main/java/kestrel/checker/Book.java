@@ -77,7 +77,7 @@ final class Book {
     }
 
     int find(long account, long id) {
-        return orders.find(account, id);
+        return id < 0 ? Table.NONE : orders.find(account, id);
     }
 
     /** The first order that a taker on this side meets. */
@@ -183,6 +183,15 @@ final class Book {
         return order;
     }
 
+    /** All the levels of a quote are filed under its negated id, so that {@link #find} meets none of them. */
+    int addLevel(long account, long id, Level level, Origin origin) {
+        return add(account, -id, level.side(), true, level.price(), level.quantity(), origin);
+    }
+
+    boolean isLevel(int order) {
+        return orders.number(order) < 0;
+    }
+
     void remove(int order) {
         if (byAccount != null) {
             byAccount.remove(place(order));
@@ -256,7 +265,7 @@ final class Book {
     }
 
     long id(int order) {
-        return orders.number(order);
+        return Math.abs(orders.number(order));
     }
 
     long price(int order) {

@@ -107,7 +107,17 @@ final class Desk {
 
     /** The removal takes the event's pair_seq, and runs in its turn like a request. */
     void removed(Event event, Removal cause) {
+        boolean ofLadder = event.level != 0 || event.kind == Event.Kind.PULLED;
+        if (ofLadder) {
+            Ladder ladder = rules.ladders.of(event.account);
+            if (ladder.lastRemovalHeard == event.pairSeq) {
+                reports.reported(event);
+                return;
+            }
+            ladder.lastRemovalHeard = event.pairSeq;
+        }
         Request removal = new Request();
+        removal.removesLadder = ofLadder;
         removal.action = Action.REMOVAL;
         removal.cause = cause;
         removal.account = event.account;
@@ -140,12 +150,33 @@ final class Desk {
         }
     }
 
+    /** A quote or a {@code protect} runs at its own {@code done}, which follows its levels' events. */
+    void quoted(Event event, QuoteOutcome outcome, long lockedQuote, long lockedBase) {
+        Request request = inFlight.oldest(event.account, event.id);
+        while (request != null && !(request.action.isOfLadder() && request.state == Request.State.ACCEPTED)) {
+            request = Requests.after(request);
+        }
+        if (request == null) {
+            boolean turnedDown = workspace.wasTurnedDown(event.account, event.id);
+            violation(turnedDown ? Promise.NO_EFFECT : Promise.ONE_OUTCOME, event + " ends no accepted quote");
+            return;
+        }
+        if (request.locked != lockedQuote) {
+            violation(Promise.LOCKS, request + " was accepted with " + request.locked + " locked, and ended with " + lockedQuote);
+        }
+        request.quoteOutcome = outcome;
+        request.lockedBase = lockedBase;
+        giveResult(request, event);
+        reports.reported(event);
+        sequence(request);
+    }
+
     void reported(Event event) {
         if (event.kind == Event.Kind.DONE && event.pairSeq == 0) {
             pulls.done(event);
             return;
         }
-        Request request = event.kind == Event.Kind.MAKER_FILL ? null : requestStartedBy(event);
+        Request request = event.kind == Event.Kind.MAKER_FILL || event.level != 0 ? null : requestStartedBy(event);
         if (request == null) {
             Request ended = takerEndedBy(event);
             reports.reported(event);
@@ -158,16 +189,7 @@ final class Desk {
             violation(Promise.ACCEPTED_FIRST, event + " came before its request was accepted");
             accept(request, 0, request.action.amends() ? 0 : rules.lockOf(request));
         }
-        if (request.pairSeq != 0 && request.pairSeq != event.pairSeq) {
-            violation(
-                    Promise.PAIR_SEQUENCE,
-                    request + " was accepted as pair_seq " + request.pairSeq + ", then " + event);
-        }
-        request.state = Request.State.SEQUENCED;
-        request.pairSeq = event.pairSeq;
-        request.resultTick = workspace.now();
-        request.resultMicros = event.micros;
-        request.venueMicros = event.venueMicros;
+        giveResult(request, event);
         request.expiredAtOnce = event.kind == Event.Kind.DONE && event.outcome == Outcome.EXPIRED;
         if (request.action.amends()) {
             request.outcome = event.outcome;
@@ -180,6 +202,19 @@ final class Desk {
         }
     }
 
+    private void giveResult(Request request, Event event) {
+        if (request.pairSeq != 0 && request.pairSeq != event.pairSeq) {
+            violation(
+                    Promise.PAIR_SEQUENCE,
+                    request + " was accepted as pair_seq " + request.pairSeq + ", then " + event);
+        }
+        request.state = Request.State.SEQUENCED;
+        request.pairSeq = event.pairSeq;
+        request.resultTick = workspace.now();
+        request.resultMicros = event.micros;
+        request.venueMicros = event.venueMicros;
+    }
+
     private @Nullable Request takerEndedBy(Event event) {
         Request uncross = phases.everChanged() ? taking.get(event.pairSeq) : null;
         if (uncross != null && uncross.step != null) {
@@ -188,7 +223,7 @@ final class Desk {
         }
         boolean last = event.kind == Event.Kind.DONE || event.kind == Event.Kind.RESTING;
         Request taker = last ? taking.get(event.pairSeq) : null;
-        return taker != null && taker.account == event.account && taker.id == event.id
+        return taker != null && taker.account == event.account && event.isOfOrder(taker.id)
                 ? taking.remove(event.pairSeq)
                 : null;
     }
@@ -230,6 +265,10 @@ final class Desk {
             }
         } else if (reason == Rejection.AUCTION) {
             phases.rejectedForAuction(request);
+        } else if (request.action.isOfLadder()) {
+            if (listed && request.action == Action.QUOTE) {
+                rules.quotes.judgeRejection(request, reason);
+            }
         } else if (request.action == Action.CANCEL) {
             if (listed && request.account > 0 && request.id > 0 && request.target > 0) {
                 violation(Promise.CANCEL_NOT_REJECTED, request + " was rejected");
@@ -287,6 +326,9 @@ final class Desk {
         for (Request request = inFlight.oldest(event.account, event.id);
                 request != null;
                 request = Requests.after(request)) {
+            if (request.action.isOfLadder()) {
+                continue;
+            }
             if (request.state == Request.State.SEQUENCED) {
                 earlierOrder |= !request.action.amends();
             } else if (canStart(event, request)
@@ -357,7 +399,7 @@ final class Desk {
             for (Request target = inFlight.oldest(request.account, request.target);
                     target != null;
                     target = Requests.after(target)) {
-                if (target.lastSend < request.firstSend && !target.action.amends()) {
+                if (target.lastSend < request.firstSend && !target.action.amends() && !target.action.isOfLadder()) {
                     target.overtakenBy = request.id;
                 }
             }

@@ -8,7 +8,11 @@ final class Event {
         TAKER_FILL,
         DONE,
         /** A cancel's or replace's own {@code done}. The checker gives it no place among its request's events. */
-        AMENDED
+        AMENDED,
+        /** A quote's or a {@code protect}'s own {@code done}. */
+        QUOTED,
+        /** The makers' protection has pulled the account's ladder. */
+        PULLED
     }
 
     Kind kind = Kind.DONE;
@@ -23,6 +27,9 @@ final class Event {
     Outcome outcome = Outcome.FILLED;
 
     boolean reported;
+
+    /** Of a level: its price, negated for an ask. */
+    long level;
 
     /** When a {@code done} was reported, in microseconds, if that is known. */
     long micros;
@@ -49,6 +56,7 @@ final class Event {
         this.tick = tick;
         outcome = Outcome.FILLED;
         passive = false;
+        level = 0;
         return terms(Side.BUY, 0, 0).trade(0, 0);
     }
 
@@ -57,6 +65,16 @@ final class Event {
         this.price = price;
         this.quantity = quantity;
         return this;
+    }
+
+    Event ofLevel(Side levelSide, long levelPrice) {
+        level = levelSide == Side.BUY ? levelPrice : -levelPrice;
+        return this;
+    }
+
+    /** A quote's id may be an order's too. */
+    boolean isOfOrder(long orderId) {
+        return id == orderId && level == 0 && kind != Kind.QUOTED;
     }
 
     Event trade(long tradeSeq, long fee) {
@@ -68,7 +86,7 @@ final class Event {
     /** Equal in everything but the trade's number and fee. */
     boolean sameTerms(Event other) {
         return kind == other.kind
-                && id == other.id
+                && id == other.id && level == other.level
                 && side == other.side
                 && price == other.price
                 && quantity == other.quantity
@@ -82,7 +100,8 @@ final class Event {
             case RESTING -> "resting " + terms;
             case MAKER_FILL, TAKER_FILL -> kind + " " + terms + ", trade_seq " + tradeSeq + ", fee " + fee;
             case DONE, AMENDED -> "done " + outcome;
+            case QUOTED, PULLED -> kind.toString();
         };
-        return "[account " + account + ", id " + id + ", pair_seq " + pairSeq + ": " + what + "]";
+        return "[account " + account + ", id " + id + (level == 0 ? "" : (level > 0 ? ", bid " : ", ask ") + Math.abs(level)) + ", pair_seq " + pairSeq + ": " + what + "]";
     }
 }

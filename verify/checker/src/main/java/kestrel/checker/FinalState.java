@@ -8,6 +8,9 @@ public interface FinalState {
     /** Every open order, with the quantity still open. */
     void openOrder(long account, long id, int pair, Side side, long price, long quantity);
 
+    /** The same for every level of a quote. */
+    void openLevel(long account, long id, int pair, Level level);
+
     /** Every trade of the ledger, in the ledger's order within each pair. */
     void ledgerTrade(
             int pair,

@@ -31,6 +31,10 @@ public record Guards(int collarBps, long minValue, long maxQuantity, Breaker bre
         return side == Side.BUY ? last + width : last - width;
     }
 
+    boolean isTooLarge(long quantity) {
+        return maxQuantity != 0 && quantity > maxQuantity;
+    }
+
     boolean isTooSmall(Pair pair, long price, long quantity) {
         long value = minValue == 0 ? 0 : Money.quote(pair, price, quantity);
         return value != Money.OVERFLOW && value < minValue;
@@ -38,7 +42,7 @@ public record Guards(int collarBps, long minValue, long maxQuantity, Breaker bre
 
     /** Whether funds must reject an order or a replace. A market order has no price, and is valued on the book. */
     boolean forbid(Pair pair, Request request) {
-        return (maxQuantity != 0 && request.quantity > maxQuantity)
+        return isTooLarge(request.quantity)
                 || (request.action != Action.MARKET && isTooSmall(pair, request.price, request.quantity));
     }
 

@@ -1,5 +1,7 @@
 package kestrel.checker;
 
+import java.util.List;
+
 /**
  * Takes down what clients do and see. One thread at a time may use an instance.
  *
@@ -32,6 +34,21 @@ public interface History {
 
     /** Record a mass cancel of all pairs, and each of its own reports, once for every pair. Its {@code done} has no pair_seq. */
     void sentMassCancel(long account, long id, int pair);
+
+    /** With no levels it is a pull. Of a side that has too many, the first 33 are enough. */
+    void sentQuote(long account, long id, int pair, long number, List<Level> levels);
+
+    /** A quantity of 0 turns the protection off. */
+    void sentProtect(long account, long id, int pair, long quantity, long windowMicros);
+
+    /** Says that the next event is a level's, which has this price. Its id is that of the quote that made it. */
+    void nextIsOfLevel(Side side, long price);
+
+    /** A quote's or a {@code protect}'s own {@code done}, with what the request added to the locks of each asset. */
+    void quoted(long account, long id, int pair, long pairSeq, QuoteOutcome outcome, long lockedQuote, long lockedBase);
+
+    /** The makers' protection has tripped. Each level's end follows, as {@link #removed}. It needs {@link #venueTimeIs} for every fill. */
+    void pulled(long account, int pair, long pairSeq);
 
     /** Gives the next request that is recorded its options. Times are microseconds since the Unix epoch, or 0. */
     void nextHas(boolean once, SelfTrade selfTrade, long expiresAt, long validUntil);

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import kestrel.checker.accounts.BalanceRead;
@@ -15,6 +16,7 @@ final class PairStage implements Sink {
     private static final Side[] SIDES = Side.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final QuoteOutcome[] QUOTE_OUTCOMES = QuoteOutcome.values();
     private static final Phase[] PHASES = Phase.values();
     private static final Removal[] REMOVALS = Removal.values();
     private static final Rejection[] REJECTIONS = Rejection.values();
@@ -62,6 +64,9 @@ final class PairStage implements Sink {
                     case Header.LAPSES_TIMER -> desk.timerLapsed(account);
                     case Header.ASKS_FOR_PHASE -> desk.phases.operatorAsked(PHASES[Header.secondCode(header)], id);
                     case Header.CHANGES_PHASE -> desk.phaseChanged(id, step(words, at), words[at + 8]);
+                    case Header.ENDS_QUOTE -> desk.quoted(
+                            ladderEvent(Event.Kind.QUOTED, words, at), QUOTE_OUTCOMES[Header.secondCode(header)], words[at + 7], words[at + 8]);
+                    case Header.PULLS_LADDER -> desk.removed(ladderEvent(Event.Kind.PULLED, words, at), Removal.PROTECTION);
                     default -> desk.turnedDown(account, id, null, 0);
                 }
             }
@@ -120,7 +125,31 @@ final class PairStage implements Sink {
         request.expiresAt = Header.optional(words, at, Header.OPTIONS + 2);
         request.validUntil = Header.optional(words, at, Header.OPTIONS + 3);
         request.sentMicros = Header.optional(words, at, Header.OPTIONS + 4);
+        if (request.action == Action.QUOTE) {
+            readQuote(request, words, at);
+        } else if (request.action == Action.PROTECT) {
+            request.windowMicros = words[at + 6];
+        }
         return request;
+    }
+
+    private static void readQuote(Request request, long[] words, int at) {
+        List<Level> levels = new ArrayList<>();
+        for (int word = Header.LEVELS; word < Header.length(words[at]); word += 2) {
+            levels.add(new Level(word < words[at + 5] ? Side.BUY : Side.SELL, words[at + word], words[at + word + 1]));
+        }
+        boolean hasOrderOptions = request.expiresAt != 0 || request.selfTrade != SelfTrade.CANCEL_TAKER;
+        request.quote = new Quote(words[at + 4], levels, request.validUntil, hasOrderOptions);
+        // Unlike an order, a stale quote is accepted.
+        request.validUntil = 0;
+    }
+
+    private Event ladderEvent(Event.Kind kind, long[] words, int at) {
+        Event event = workspace.events.take();
+        event.reset(kind, words[at + Header.ACCOUNT], words[at + 3], words[at + 4], workspace.now());
+        event.micros = words[at + 5];
+        event.venueMicros = words[at + 6];
+        return event;
     }
 
     private static PhaseStep step(long[] words, int at) {
@@ -132,6 +161,7 @@ final class PairStage implements Sink {
         long header = words[at];
         Event event = workspace.events.take();
         event.reset(Event.Kind.DONE, words[at + Header.ACCOUNT], words[at + 3], words[at + 4], workspace.now());
+        event.level = Header.optional(words, at, Header.LEVEL);
         if (Header.kind(header) == Header.DONE) {
             event.outcome = OUTCOMES[Header.firstCode(header)];
             event.micros = words[at + 5];

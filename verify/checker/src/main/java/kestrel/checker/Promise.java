@@ -12,6 +12,8 @@ public enum Promise {
     TRADING_RULES,
     AUCTIONS,
     BREAKER,
+    QUOTES,
+    MAKER_PROTECTION,
     FEES,
     LOCKS,
     CANCEL_ORDER,

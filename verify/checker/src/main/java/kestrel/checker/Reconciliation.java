@@ -63,6 +63,16 @@ final class Reconciliation implements FinalState {
     }
 
     @Override
+    public void openLevel(long account, long id, int pair, Level level) {
+        Desk desk = desks.get(pair);
+        if (desk == null || !desk.rules.ladders.crossOff(account, id, level)) {
+            violations.add(
+                    Promise.FINAL_ORDERS,
+                    "pair " + pair + ": account " + account + " quote " + id + " is listed with " + level + ", which is not open");
+        }
+    }
+
+    @Override
     public void ledgerTrade(
             int pair,
             long tradeSeq,

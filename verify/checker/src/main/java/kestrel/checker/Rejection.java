@@ -11,5 +11,8 @@ public enum Rejection {
     OVERTAKEN,
     NOT_RECEIVED,
     AUCTION,
+    /** A price, quantity or option that no pair takes. */
+    TERMS,
+    PROTECTION_TRIPPED,
     OTHER
 }

@@ -4,5 +4,6 @@ package kestrel.checker;
 public enum Removal {
     MASS_CANCEL,
     TIMER,
-    EXPIRY
+    EXPIRY,
+    PROTECTION
 }

@@ -44,7 +44,7 @@ final class Reports {
     /** Whether the next event that the account is owed has this event's id and number. */
     boolean awaits(Event event) {
         Event last = queues.get(event.account);
-        return last != null && !last.reported && last.next.pairSeq == event.pairSeq && last.next.id == event.id;
+        return last != null && !last.reported && last.next.pairSeq == event.pairSeq && last.next.isOfOrder(event.id);
     }
 
     /** The account's first report that the book has not reached yet. */
@@ -62,7 +62,7 @@ final class Reports {
             Event event = last;
             do {
                 event = event.next;
-                if (event.id == id && event.kind != Event.Kind.AMENDED) {
+                if (event.isOfOrder(id) && event.kind != Event.Kind.AMENDED) {
                     open = event.kind != Event.Kind.DONE;
                 }
             } while (!event.equals(last));

@@ -24,6 +24,21 @@ final class Request {
     long expiresAt;
     long validUntil;
 
+    /** Of a {@link Action#QUOTE}. */
+    @Nullable
+    Quote quote;
+
+    /** Of a {@link Action#PROTECT}. */
+    long windowMicros;
+
+    /** How either of those ended, and what a quote locked for its asks. */
+    QuoteOutcome quoteOutcome = QuoteOutcome.APPLIED;
+
+    long lockedBase;
+
+    /** Whether a {@link Action#REMOVAL} takes a whole ladder. */
+    boolean removesLadder;
+
     /** Why a {@link Action#REMOVAL} was made. */
     Removal cause = Removal.EXPIRY;
 
@@ -72,6 +87,8 @@ final class Request {
             case REPLACE -> "replace of " + target + " by " + quantity + " at " + price;
             case MASS_CANCEL, TIMER -> action.toString();
             case REMOVAL -> "removal of " + target + " for " + cause;
+            case QUOTE -> String.valueOf(quote);
+            case PROTECT -> "protection of " + quantity + " in " + windowMicros + " us";
             case PHASE -> String.valueOf(step);
             case MARKET -> "MARKET " + side + " " + quantity;
             default -> action + " " + side + " " + quantity + " at " + price;

@@ -8,6 +8,8 @@ final class Rules {
 
     final Book book = new Book();
     final TradeDigest trades = new TradeDigest();
+    final Ladders ladders;
+    final QuoteRules quotes;
     long baseFees;
     long quoteFees;
 
@@ -17,6 +19,7 @@ final class Rules {
     private final Pulls pulls;
     private final Phases phases;
     private final RecentTrades recent;
+    private final MakerProtection protection;
 
     /** Of the order being matched. */
     private final Book.Origin origin = new Book.Origin();
@@ -32,9 +35,15 @@ final class Rules {
         this.pair = pair;
         this.workspace = workspace;
         this.reports = reports;
+        ladders = new Ladders(pair, book, workspace, reports);
+        protection = new MakerProtection(pair, workspace, ladders);
+        quotes = new QuoteRules(pair, book, workspace, ladders, protection, pulls, phases);
     }
 
     void change(Request change, PhaseStep step) {
+        if (step.phase() != Phase.BREAKER) {
+            protection.requireAllTold();
+        }
         if (step.phase() == Phase.UNCROSS) {
             uncross(change, step);
         } else if (step.phase() == Phase.REFERENCE) {
@@ -44,12 +53,25 @@ final class Rules {
     }
 
     void run(Request request) {
-        phases.before(request);
-        if (request.action == Action.REMOVAL) {
-            remove(request);
-            reports.ranUpTo(request.account, request.pairSeq);
-            return;
+        if (request.action == Action.REMOVAL && request.cause == Removal.PROTECTION) {
+            protection.told(request);
+        } else {
+            protection.requireAllTold();
+            phases.before(request);
+            switch (request.action) {
+                case REMOVAL -> remove(request);
+                case QUOTE -> quotes.run(request, lastPrice);
+                case PROTECT -> protection.protect(request);
+                default -> runOrder(request);
+            }
         }
+        if (request.action != Action.REMOVAL) {
+            phases.after(request);
+        }
+        reports.ranUpTo(request.account, request.pairSeq);
+    }
+
+    private void runOrder(Request request) {
         effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
         effect.on(pair, request.pairSeq, request.side);
         effect.id = request.id;
@@ -69,8 +91,7 @@ final class Rules {
             place(request);
         }
         workspace.emit(effect);
-        phases.after(request);
-        reports.ranUpTo(request.account, request.pairSeq);
+        protection.pullDue(request);
     }
 
     /** What a new order must lock, or 0 for a market buy that takes all that is available. */
@@ -81,6 +102,7 @@ final class Rules {
     }
 
     void finish() {
+        protection.finish();
         book.forEach(order -> {
             pulls.checkStillOpen(book.account(order), book.id(order), book.lastSend(order), Long.MAX_VALUE);
             if (book.expiresAt(order) != 0) {
@@ -90,6 +112,10 @@ final class Rules {
     }
 
     private void remove(Request removal) {
+        if (removal.removesLadder) {
+            quotes.remove(removal);
+            return;
+        }
         int order = book.find(removal.account, removal.target);
         if (order == Table.NONE) {
             violation(Promise.ONE_OUTCOME, removal, "ended an order that was not open");
@@ -112,9 +138,15 @@ final class Rules {
     private void takeOff(Request cause, int order, Effect release, Outcome outcome) {
         release.on(pair, cause.pairSeq, book.side(order));
         release.released = Money.lock(pair, book.side(order), book.price(order), book.open(order));
-        release.closedId = book.id(order);
+        release.closedId = book.isLevel(order) ? 0 : book.id(order);
         workspace.emit(release);
-        done(cause, book.account(order), book.id(order), outcome);
+        endResting(cause, order, outcome);
+    }
+
+    private void endResting(Request cause, int order, Outcome outcome) {
+        Event done = eventOfResting(Event.Kind.DONE, cause, order);
+        done.outcome = outcome;
+        reports.expected(done);
         leave(order);
     }
 
@@ -123,7 +155,11 @@ final class Rules {
         if (book.expiresAt(order) != 0) {
             workspace.release(book.sentTick(order));
         }
-        book.remove(order);
+        if (book.isLevel(order)) {
+            var _ = ladders.remove(order);
+        } else {
+            book.remove(order);
+        }
     }
 
     /** The request has found this order on the book. */
@@ -153,7 +189,7 @@ final class Rules {
         }
         // A first piece that met only the account's own orders has their events, and none of this order.
         Event next = reports.nextReported(order.account);
-        if (!order.expiredAtOnce || (next != null && next.pairSeq == order.pairSeq && next.id != order.id)) {
+        if (!order.expiredAtOnce || (next != null && next.pairSeq == order.pairSeq && !next.isOfOrder(order.id))) {
             checkNotLate(order, order.id, order.expiresAt);
             return false;
         }
@@ -315,7 +351,7 @@ final class Rules {
                 return endAtExpiry(request, id, action, held, Outcome.WORK_LIMIT);
             }
             if (book.account(maker) != request.account) {
-                long micros = timeOfNextFill(request);
+                long micros = timeOfNextFill(request, maker);
                 if (micros == NO_FILL) {
                     phases.trip(book.price(maker));
                     return action.mayRest()
@@ -326,7 +362,10 @@ final class Rules {
                     violation(Promise.BREAKER, request, "traded at " + book.price(maker) + ", beyond the breaker");
                 }
                 traded(book.price(maker), micros);
-                trade(request, id, maker, lots);
+                trade(request, id, maker, lots, micros);
+                if (action != Action.FOK) {
+                    protection.pullDue(request);
+                }
                 open -= lots;
                 continue;
             }
@@ -412,7 +451,7 @@ final class Rules {
         return true;
     }
 
-    private void trade(Request request, long takerId, int maker, long lots) {
+    private void trade(Request request, long takerId, int maker, long lots, long venueMicros) {
         long price = book.price(maker);
         long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
         long takerFee = fee(effect.side, price, lots, pair.takerFeeBps());
@@ -420,7 +459,7 @@ final class Rules {
         effect.trade(pair, price, lots, takerFee);
         Event takerFill = event(Event.Kind.TAKER_FILL, request, request.account, takerId);
         reports.expected(takerFill.terms(effect.side, price, lots).trade(trades.count(), takerFee));
-        fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee);
+        fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee, venueMicros);
     }
 
     private void uncross(Request change, PhaseStep told) {
@@ -454,19 +493,21 @@ final class Rules {
                     makerFee,
                     takerFee);
             traded(price, change.venueMicros);
-            fillResting(change, taker, Event.Kind.TAKER_FILL, price, lots, takerFee);
-            fillResting(change, maker, Event.Kind.MAKER_FILL, price, lots, makerFee);
+            fillResting(change, taker, Event.Kind.TAKER_FILL, price, lots, takerFee, change.venueMicros);
+            fillResting(change, maker, Event.Kind.MAKER_FILL, price, lots, makerFee, change.venueMicros);
             left -= lots;
         }
+        protection.pullDue(change);
     }
 
-    /** Each piece has a time of its own, so the order's next report says when the breaker was asked. */
-    private long timeOfNextFill(Request request) {
-        Event next = pair.guards().breaker().bps() == 0 ? null : reports.nextReported(request.account);
-        if (next == null) {
-            return request.venueMicros;
+    /** Each piece has a time of its own, so the order's next report says when the breaker or the protection was asked. */
+    private long timeOfNextFill(Request request, int maker) {
+        boolean hasBreaker = pair.guards().breaker().bps() != 0;
+        Event next = hasBreaker || book.isLevel(maker) ? reports.nextReported(request.account) : null;
+        if (next != null && next.kind == Event.Kind.TAKER_FILL && next.pairSeq == request.pairSeq) {
+            return next.venueMicros;
         }
-        return next.kind == Event.Kind.TAKER_FILL && next.pairSeq == request.pairSeq ? next.venueMicros : NO_FILL;
+        return next != null && hasBreaker ? NO_FILL : request.venueMicros;
     }
 
     private void traded(long price, long venueMicros) {
@@ -482,20 +523,20 @@ final class Rules {
         return fee;
     }
 
-    private void fillResting(Request cause, int order, Event.Kind kind, long price, long lots, long fee) {
-        long account = book.account(order);
-        long id = book.id(order);
+    private void fillResting(Request cause, int order, Event.Kind kind, long price, long lots, long fee, long venueMicros) {
+        if (book.isLevel(order)) {
+            protection.levelFilled(book.account(order), lots, venueMicros);
+        }
         Side side = book.side(order);
         boolean closes = lots == book.open(order);
-        Event fill = event(kind, cause, account, id);
+        Event fill = eventOfResting(kind, cause, order);
         fill.passive = true;
-        fill.closes = closes;
+        fill.closes = closes && !book.isLevel(order);
         fill.venueMicros = cause.step == null ? 0 : cause.venueMicros;
         fill.saved = Money.lock(pair, side, book.price(order), lots) - Money.lock(pair, side, price, lots);
         reports.expected(fill.terms(side, price, lots).trade(trades.count(), fee));
         if (closes) {
-            leave(order);
-            done(cause, account, id, Outcome.FILLED);
+            endResting(cause, order, Outcome.FILLED);
         } else {
             book.resize(order, book.total(order), book.open(order) - lots);
         }
@@ -528,6 +569,11 @@ final class Rules {
         Event done = event(Event.Kind.DONE, request, account, id);
         done.outcome = outcome;
         reports.expected(done);
+    }
+
+    private Event eventOfResting(Event.Kind kind, Request cause, int order) {
+        Event event = event(kind, cause, book.account(order), book.id(order));
+        return book.isLevel(order) ? event.ofLevel(book.side(order), book.price(order)) : event;
     }
 
     private Event event(Event.Kind kind, Request cause, long account, long id) {

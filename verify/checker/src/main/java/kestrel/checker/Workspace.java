@@ -64,13 +64,24 @@ final class Workspace {
 
     /** Asks the account stage whether a rejection, received just now, was justified. */
     void ask(int kind, Request request, int asset, long units) {
-        words[0] = Header.of(kind, 7, 0, 0, 0);
+        ask(kind, request, now, asset, units, 0, 0);
+    }
+
+    /** The same for a quote that has failed for lack of money, which it needed in two assets. */
+    void askIfShortOfEither(Request quote, int asset, long units, int otherAsset, long otherUnits) {
+        ask(Header.SHORT_OF_FUNDS, quote, quote.acceptedTick, asset, units, otherAsset, otherUnits);
+    }
+
+    private void ask(int kind, Request request, long answeredTick, int asset, long units, int otherAsset, long otherUnits) {
+        words[0] = Header.of(kind, 9, 0, 0, 0);
         words[Header.TICK] = request.sentTick;
         words[Header.ACCOUNT] = request.account;
-        words[3] = now;
+        words[3] = answeredTick;
         words[4] = request.id;
         words[5] = asset;
         words[6] = units;
+ words[7] = otherAsset;
+ words[8] = otherUnits;
         forward(words, 0);
     }
 

@@ -185,7 +185,7 @@ class PromisesTest {
 
     @Test
     void everyPromiseHasAFault() {
-        assertThat(Stream.of(faults(), ControlPromisesTest.faults(), AuctionPromisesTest.faults())
+        assertThat(Stream.of(faults(), ControlPromisesTest.faults(), AuctionPromisesTest.faults(), QuotePromisesTest.faults())
                         .flatMap(faults -> faults)
                         .map(Fault::promise)
                         .distinct())

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ final class Script {
             new Pair(2, 2, 1, 7, 5, 5, 5, 0),
             new Pair(3, 1, 2, 9, 1, 0, 5, 1000, new Guards(200, 150, 7, Breaker.NONE)));
 
-    private static final List<String> LISTINGS = List.of("balance", "order", "trade");
+    private static final List<String> LISTINGS = List.of("balance", "order", "standing", "trade");
 
     private final Map<String, Long> tokens = new HashMap<>();
     private String[] words = {};
@@ -45,6 +46,7 @@ final class Script {
             switch (words[0]) {
                 case "balance" -> state.balance(n(1), i(2), n(3), n(4), n(5));
                 case "order" -> state.openOrder(n(1), n(2), i(3), side(4), n(5), n(6));
+                case "standing" -> state.openLevel(n(1), n(2), i(3), new Level(side(4), n(5), n(6)));
                 default -> state.ledgerTrade(i(1), n(2), n(3), n(4), n(5), n(6), n(7), n(8), n(9), n(10));
             }
         }
@@ -67,6 +69,15 @@ final class Script {
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
             case "retry" -> history.nextIsRetry();
+            case "quote" -> history.sentQuote(n(1), n(2), i(3), n(2),
+                    IntStream.iterate(4, at -> at < words.length, at -> at + 3).mapToObj(at -> new Level(side(at), n(at + 1), n(at + 2))).toList());
+            case "protect" -> history.sentProtect(n(1), n(2), i(3), n(4), n(5));
+            case "quoted" -> history.quoted(n(1), n(2), i(3), n(4), QuoteOutcome.valueOf(words[5]), n(6), n(7));
+            case "pulled" -> history.pulled(n(1), i(2), n(3));
+            case "BUY", "SELL" -> {
+                history.nextIsOfLevel(side(0), n(1));
+                play(line.split(" ", 3)[2], history);
+            }
             case "options" -> history.nextHas(words[1].equals("once"), SelfTrade.valueOf(words[2]), n(3), n(4));
             case "clock" -> history.clockReads(n(1));
             case "time" -> history.venueTimeIs(n(1));

@@ -1,41 +1,61 @@
 package kestrel.checker.accounts;
 
+import java.util.List;
+import java.util.stream.Stream;
 import kestrel.checker.Promise;
 import kestrel.checker.Violations;
 
 /** {@code insufficient_funds} is wrong if the money was there even with every doubt settled against the account. */
 final class FundsRejection extends Question {
+    private static final class Need {
+        final int asset;
+        final long units;
+        long leastAvailable;
+
+        Need(long asset, long units) {
+            this.asset = (int) asset;
+            this.units = units;
+        }
+
+        @Override
+        public String toString() {
+            return "needed at most " + units + " of asset " + asset + " and had at least " + leastAvailable;
+        }
+    }
+
     private final long id;
-    private final int asset;
-    private final long needed;
-    private long leastAvailable;
+
+    /** An order has one, and a quote one for each side that grows. */
+    private final List<Need> needs;
 
     FundsRejection(long[] words, int at) {
         super(words, at);
         id = words[at + 4];
-        asset = (int) words[at + 5];
-        needed = words[at + 6];
+        needs = Stream.of(new Need(words[at + 5], words[at + 6]), new Need(words[at + 7], words[at + 8]))
+                .filter(need -> need.units > 0)
+                .toList();
     }
 
     @Override
     void start(Balances balances, OrderIds ids) {
-        leastAvailable = balances.get(account, asset, Balances.AVAILABLE);
+        needs.forEach(need -> need.leastAvailable = balances.get(account, need.asset, Balances.AVAILABLE));
     }
 
     @Override
     void uncertain(Effect effect) {
-        if (leastAvailable > 0 && (effect.payingAsset == asset || effect.receivingAsset == asset)) {
-            leastAvailable -= effect.strayLock + (effect.payingAsset == asset ? effect.locked : 0);
+        for (Need need : needs) {
+            if (need.leastAvailable > 0 && (effect.payingAsset == need.asset || effect.receivingAsset == need.asset)) {
+                need.leastAvailable -= effect.strayLock + (effect.payingAsset == need.asset ? effect.locked : 0);
+            }
         }
     }
 
     @Override
     void judge(Violations violations) {
-        if (leastAvailable >= needed) {
+        if (needs.stream().allMatch(need -> need.leastAvailable >= need.units)) {
             violations.add(
                     Promise.JUSTIFIED_REJECTION,
-                    "account " + account + " request " + id + " was rejected as insufficient_funds, but needed at most "
-                            + needed + " of asset " + asset + " and had at least " + leastAvailable);
+                    "account " + account + " request " + id + " was turned down as insufficient_funds, but " + needs);
         }
     }
 }

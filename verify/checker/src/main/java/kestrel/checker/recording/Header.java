@@ -36,6 +36,17 @@ public final class Header {
 
     public static final int CHANGES_PHASE = 4;
 
+    /** Or it is a quote's own {@code done}, with the outcome as the second code, or a pull by the makers' protection. */
+    public static final int ENDS_QUOTE = 5;
+
+    public static final int PULLS_LADDER = 6;
+
+    /** Where an event of a level has that level's price, negated for an ask. */
+    public static final int LEVEL = 10;
+
+    /** Where a quote's levels start: a price and a quantity for each bid, and then for each ask. */
+    public static final int LEVELS = OPTIONS + 5;
+
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
 

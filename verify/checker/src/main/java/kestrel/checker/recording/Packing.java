@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
  * word's difference from the last record of its kind.
  */
 public final class Packing {
-    public static final int MAX_RECORD_WORDS = 64;
-    public static final int MAX_RECORD_BYTES = 1024;
+    public static final int MAX_RECORD_WORDS = 160;
+    public static final int MAX_RECORD_BYTES = 2048;
     private static final int CONTEXTS = 256;
 
     private final long[] previous = new long[CONTEXTS];

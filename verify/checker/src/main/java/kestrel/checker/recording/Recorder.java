@@ -1,5 +1,8 @@
 package kestrel.checker.recording;
 
+import java.util.List;
+import kestrel.checker.Level;
+import kestrel.checker.QuoteOutcome;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.checker.Action;
@@ -20,7 +23,7 @@ import kestrel.checker.TimeInForce;
  * and every check gives the venue the benefit of that doubt. Reads and transfers always move the clock.
  */
 public final class Recorder implements History {
-    private final long[] words = new long[Header.OPTIONS + 5];
+    private final long[] words = new long[Packing.MAX_RECORD_WORDS];
     private final Sink[] stages;
     private final AtomicLong clock;
     private final int recordsPerTick;
@@ -29,6 +32,7 @@ public final class Recorder implements History {
     private final long[] options = new long[4];
     private long clockMicros;
     private long venueMicros;
+    private long nextLevel;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
         this.stages = stages;
@@ -82,6 +86,42 @@ public final class Recorder implements History {
     @Override
     public void sentMassCancel(long account, long id, int pair) {
         sent(account, id, pair, Action.MASS_CANCEL, Side.BUY, 0, 0, 0);
+    }
+
+    @Override
+    public void sentQuote(long account, long id, int pair, long number, List<Level> levels) {
+        int asksAt = putLevels(levels, Side.BUY, Header.LEVELS);
+        int length = putLevels(levels, Side.SELL, asksAt);
+        put(account, id, number, asksAt);
+        words[6] = 0;
+        putOptions();
+        send(pair, Header.of(Header.SENT, length, pair, Action.QUOTE.ordinal(), 0));
+    }
+
+    @Override
+    public void sentProtect(long account, long id, int pair, long quantity, long windowMicros) {
+        sent(account, id, pair, Action.PROTECT, Side.BUY, 0, quantity, windowMicros);
+    }
+
+    @Override
+    public void nextIsOfLevel(Side side, long price) {
+        nextLevel = side == Side.BUY ? price : -price;
+    }
+
+    @Override
+    public void quoted(long account, long id, int pair, long pairSeq, QuoteOutcome outcome, long lockedQuote, long lockedBase) {
+        put(account, id, pairSeq, clockMicros);
+        words[6] = venueMicros;
+        words[7] = lockedQuote;
+        words[8] = lockedBase;
+        send(pair, Header.of(Header.REFUSED, 9, pair, Header.ENDS_QUOTE, outcome.ordinal()));
+    }
+
+    @Override
+    public void pulled(long account, int pair, long pairSeq) {
+        put(account, 0, pairSeq, clockMicros);
+        words[6] = venueMicros;
+        send(pair, Header.of(Header.REFUSED, 7, pair, Header.PULLS_LADDER, 0));
     }
 
     @Override
@@ -143,7 +183,7 @@ public final class Recorder implements History {
     @Override
     public void removed(long account, long id, int pair, long pairSeq, Outcome outcome, Removal cause) {
         put(account, id, pairSeq, clockMicros);
-        send(pair, Header.of(Header.DONE, 6, pair, outcome.ordinal(), cause.ordinal() + 1));
+        sendEvent(Header.DONE, 6, pair, outcome.ordinal(), cause.ordinal() + 1);
     }
 
     @Override
@@ -169,7 +209,7 @@ public final class Recorder implements History {
         put(account, id, pairSeq, price);
         words[6] = quantity;
         words[7] = venueMicros;
-        send(pair, Header.of(Header.RESTING, 8, pair, side.ordinal(), 0));
+        sendEvent(Header.RESTING, 8, pair, side.ordinal(), 0);
     }
 
     @Override
@@ -189,14 +229,14 @@ public final class Recorder implements History {
         words[7] = tradeSeq;
         words[8] = fee;
         words[9] = venueMicros;
-        send(pair, Header.of(Header.FILL, 10, pair, side.ordinal(), liquidity.ordinal()));
+        sendEvent(Header.FILL, 10, pair, side.ordinal(), liquidity.ordinal());
     }
 
     @Override
     public void done(long account, long id, int pair, long pairSeq, Outcome outcome) {
         put(account, id, pairSeq, clockMicros);
         words[6] = venueMicros;
-        send(pair, Header.of(Header.DONE, 7, pair, outcome.ordinal(), 0));
+        sendEvent(Header.DONE, 7, pair, outcome.ordinal(), 0);
     }
 
     @Override
@@ -243,13 +283,37 @@ public final class Recorder implements History {
         words[6] = extra;
         int length = Header.OPTIONS;
         if (hasOptions || clockMicros != 0) {
-            System.arraycopy(options, 0, words, Header.OPTIONS, options.length);
-            words[Header.OPTIONS + options.length] = clockMicros;
-            Arrays.fill(options, 0);
-            hasOptions = false;
-            length = words.length;
+            putOptions();
+            length = Header.LEVELS;
         }
         send(pair, Header.of(Header.SENT, length, pair, action.ordinal(), side.ordinal()));
+    }
+
+    private void putOptions() {
+        System.arraycopy(options, 0, words, Header.OPTIONS, options.length);
+        words[Header.OPTIONS + options.length] = clockMicros;
+        Arrays.fill(options, 0);
+        hasOptions = false;
+    }
+
+    private int putLevels(List<Level> levels, Side side, int from) {
+        int at = from;
+        for (Level level : levels) {
+            if (level.side() == side) {
+                words[at++] = level.price();
+                words[at++] = level.quantity();
+            }
+        }
+        return at;
+    }
+
+    private void sendEvent(int kind, int length, int pair, int firstCode, int secondCode) {
+        if (nextLevel != 0) {
+            Arrays.fill(words, length, Header.LEVEL, 0);
+            words[Header.LEVEL] = nextLevel;
+        }
+        send(pair, Header.of(kind, nextLevel == 0 ? length : Header.LEVEL + 1, pair, firstCode, secondCode));
+        nextLevel = 0;
     }
 
     private void put(long account, long first, long second, long third) {

@@ -1,0 +1,21 @@
+package kestrel.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one account's quotes have left on one pair. */
+final class Ladder {
+    /** Its rows of the {@link Book}: bids best first, then asks best first. */
+    final List<Integer> orders = new ArrayList<>();
+
+    /** By side, what the last quote needed, whether or not all its levels stood. */
+    final long[] lastNeed = new long[Side.values().length];
+
+    /** Of the last quote that placed levels. */
+    final Book.Origin origin = new Book.Origin();
+
+    long highestNumber;
+
+    /** One removal has a report for each level, and this is the {@code pair_seq} of the last that was heard. */
+    long lastRemovalHeard;
+}

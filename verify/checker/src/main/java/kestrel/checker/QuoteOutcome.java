@@ -1,0 +1,16 @@
+package kestrel.checker;
+
+/** The reason of a quote's or a {@code protect}'s own {@code done}, as far as a client can judge it. */
+public enum QuoteOutcome {
+    APPLIED,
+    TOO_LATE,
+    PROTECTION_TRIPPED,
+    // The rest are failures, which pull the ladder.
+    BAD_TERMS,
+    /** A level is below the pair's smallest value, or above its largest quantity. */
+    SIZE,
+    STALE,
+    INSUFFICIENT_FUNDS,
+    /** The key's rate, or its cap on orders. */
+    KEY_LIMIT
+}

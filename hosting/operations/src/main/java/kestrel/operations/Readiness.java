@@ -7,8 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,7 +59,9 @@ public final class Readiness {
         Predicate<Wholeness> enough = enoughToLose(site, process);
         site.await("the others to cover for " + name, () -> {
             Readiness now = new Readiness(site);
-            return now.obstacle(process).or(() -> now.dataObstacle(process, enough)).or(() -> now.leaseObstacle(process));
+            return now.obstacle(process)
+                    .or(() -> now.dataObstacle(process, enough))
+                    .or(() -> now.leaseObstacle(process));
         });
     }
 
@@ -103,7 +103,8 @@ public final class Readiness {
         }
         return votes(process)
                 || Site.status(survey, process.name()).stream()
-                        .anyMatch(status -> status.live() || status.services().stream().anyMatch(ServiceStatus::live));
+                        .anyMatch(status ->
+                                status.live() || status.services().stream().anyMatch(ServiceStatus::live));
     }
 
     /** No funds member is live during an election, however long that takes, but the quorum still needs this one. */

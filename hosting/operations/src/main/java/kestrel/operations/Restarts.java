@@ -1,13 +1,13 @@
 package kestrel.operations;
 
-import java.util.Collection;
-import java.util.Map;
-import java.util.TreeMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.audit.Survey;
 import kestrel.cluster.ClusterFolder;
@@ -33,7 +33,12 @@ public final class Restarts {
     private static final Duration REDIAL = Duration.ofMillis(300);
 
     /** In the order of restarting. */
-    private enum Rank { DOWN, OUTSIDE_FUNDS, FOLLOWER, LEADER }
+    private enum Rank {
+        DOWN,
+        OUTSIDE_FUNDS,
+        FOLLOWER,
+        LEADER
+    }
 
     private record Turn(Rank rank, String group) {}
 
@@ -69,12 +74,9 @@ public final class Restarts {
 
     /** Restarts processes of this machine, with the release that runs this command. Funds leaders go last. */
     public static void roll(Site site, List<String> names) {
-        List<ProcessSpec> chosen = 
-                names.isEmpty()
-                        ? site.folder.members().stream()
-                                .filter(ThisMachine::hosts)
-                                .toList()
-                        : names.stream().distinct().map(site.folder::member).toList();
+        List<ProcessSpec> chosen = names.isEmpty()
+                ? site.folder.members().stream().filter(ThisMachine::hosts).toList()
+                : names.stream().distinct().map(site.folder::member).toList();
         if (chosen.isEmpty()) {
             throw new CommandException("none of the cluster's processes has an address of this machine");
         }
@@ -90,7 +92,8 @@ public final class Restarts {
     private static Collection<List<String>> inTurns(Site site, List<ProcessSpec> processes) {
         Survey survey = site.survey();
         boolean spread = site.folder.spec().isSpread();
-        Map<Turn, List<String>> turns = new TreeMap<>(Comparator.comparing(Turn::rank).thenComparing(Turn::group));
+        Map<Turn, List<String>> turns =
+                new TreeMap<>(Comparator.comparing(Turn::rank).thenComparing(Turn::group));
         for (ProcessSpec process : processes) {
             Turn turn = new Turn(rank(site, survey, process), spread ? process.zone() : process.name());
             turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(process.name());
@@ -104,7 +107,9 @@ public final class Restarts {
         } else if (process.role() != Role.FUNDS) {
             return Rank.OUTSIDE_FUNDS;
         }
-        return Site.status(survey, process.name()).filter(ProcessStatus::leader).isPresent() ? Rank.LEADER : Rank.FOLLOWER;
+        return Site.status(survey, process.name()).filter(ProcessStatus::leader).isPresent()
+                ? Rank.LEADER
+                : Rank.FOLLOWER;
     }
 
     /** Their leases keep apart any that cover for each other. */

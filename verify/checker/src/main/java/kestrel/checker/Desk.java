@@ -162,7 +162,9 @@ final class Desk {
             return;
         }
         if (request.locked != lockedQuote) {
-            violation(Promise.LOCKS, request + " was accepted with " + request.locked + " locked, and ended with " + lockedQuote);
+            violation(
+                    Promise.LOCKS,
+                    request + " was accepted with " + request.locked + " locked, and ended with " + lockedQuote);
         }
         request.quoteOutcome = outcome;
         request.lockedBase = lockedBase;

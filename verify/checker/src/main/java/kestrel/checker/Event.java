@@ -86,7 +86,8 @@ final class Event {
     /** Equal in everything but the trade's number and fee. */
     boolean sameTerms(Event other) {
         return kind == other.kind
-                && id == other.id && level == other.level
+                && id == other.id
+                && level == other.level
                 && side == other.side
                 && price == other.price
                 && quantity == other.quantity
@@ -102,6 +103,8 @@ final class Event {
             case DONE, AMENDED -> "done " + outcome;
             case QUOTED, PULLED -> kind.toString();
         };
-        return "[account " + account + ", id " + id + (level == 0 ? "" : (level > 0 ? ", bid " : ", ask ") + Math.abs(level)) + ", pair_seq " + pairSeq + ": " + what + "]";
+        return "[account " + account + ", id " + id
+                + (level == 0 ? "" : (level > 0 ? ", bid " : ", ask ") + Math.abs(level)) + ", pair_seq " + pairSeq
+                + ": " + what + "]";
     }
 }

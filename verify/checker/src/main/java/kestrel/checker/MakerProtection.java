@@ -94,7 +94,8 @@ final class MakerProtection {
 
     void told(Request pull) {
         if (untold.isEmpty() || untold.element().account != pull.account) {
-            violation("pair_seq " + pull.pairSeq + " pulls the ladder of account " + pull.account + ", where the rules give no such trip");
+            violation("pair_seq " + pull.pairSeq + " pulls the ladder of account " + pull.account
+                    + ", where the rules give no such trip");
             return;
         }
         Trip trip = untold.remove();
@@ -120,7 +121,9 @@ final class MakerProtection {
     void finish() {
         requireAllTold();
         makers.forEach((account, maker) -> {
-            if (maker.rejected.stream().anyMatch(send -> !maker.trippedAfter.headMap(send, true).lastEntry().getValue())) {
+            if (maker.rejected.stream()
+                    .anyMatch(send ->
+                            !maker.trippedAfter.headMap(send, true).lastEntry().getValue())) {
                 violation("a quote of account " + account + " was rejected, but its last protect never tripped");
             }
         });

@@ -64,9 +64,14 @@ final class PairStage implements Sink {
                     case Header.LAPSES_TIMER -> desk.timerLapsed(account);
                     case Header.ASKS_FOR_PHASE -> desk.phases.operatorAsked(PHASES[Header.secondCode(header)], id);
                     case Header.CHANGES_PHASE -> desk.phaseChanged(id, step(words, at), words[at + 8]);
-                    case Header.ENDS_QUOTE -> desk.quoted(
-                            ladderEvent(Event.Kind.QUOTED, words, at), QUOTE_OUTCOMES[Header.secondCode(header)], words[at + 7], words[at + 8]);
-                    case Header.PULLS_LADDER -> desk.removed(ladderEvent(Event.Kind.PULLED, words, at), Removal.PROTECTION);
+                    case Header.ENDS_QUOTE ->
+                        desk.quoted(
+                                ladderEvent(Event.Kind.QUOTED, words, at),
+                                QUOTE_OUTCOMES[Header.secondCode(header)],
+                                words[at + 7],
+                                words[at + 8]);
+                    case Header.PULLS_LADDER ->
+                        desk.removed(ladderEvent(Event.Kind.PULLED, words, at), Removal.PROTECTION);
                     default -> desk.turnedDown(account, id, null, 0);
                 }
             }

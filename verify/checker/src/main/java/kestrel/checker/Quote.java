@@ -40,7 +40,9 @@ record Quote(long number, List<Level> levels, long validUntil, boolean hasOrderO
         int bids = 0;
         for (int i = 0; i < levels.size(); i++) {
             Level level = levels.get(i);
-            if (level.price() <= 0 || level.quantity() <= 0 || (i > 0 && BEST_FIRST.compare(levels.get(i - 1), level) == 0)) {
+            if (level.price() <= 0
+                    || level.quantity() <= 0
+                    || (i > 0 && BEST_FIRST.compare(levels.get(i - 1), level) == 0)) {
                 return false;
             }
             bids += level.side() == Side.BUY ? 1 : 0;
@@ -48,7 +50,9 @@ record Quote(long number, List<Level> levels, long validUntil, boolean hasOrderO
         int asks = levels.size() - bids;
         return !hasOrderOptions
                 && Math.max(bids, asks) <= MAX_LEVELS
-                && (bids == 0 || asks == 0 || levels.getFirst().price() < levels.get(bids).price())
+                && (bids == 0
+                        || asks == 0
+                        || levels.getFirst().price() < levels.get(bids).price())
                 && need(pair, Side.BUY) != Money.OVERFLOW
                 && need(pair, Side.SELL) != Money.OVERFLOW;
     }

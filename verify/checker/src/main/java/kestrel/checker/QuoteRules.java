@@ -17,7 +17,14 @@ final class QuoteRules {
     private final Pulls pulls;
     private final Phases phases;
 
-    QuoteRules(Pair pair, Book book, Workspace workspace, Ladders ladders, MakerProtection protection, Pulls pulls, Phases phases) {
+    QuoteRules(
+            Pair pair,
+            Book book,
+            Workspace workspace,
+            Ladders ladders,
+            MakerProtection protection,
+            Pulls pulls,
+            Phases phases) {
         this.pair = pair;
         this.book = book;
         this.workspace = workspace;
@@ -34,8 +41,8 @@ final class QuoteRules {
         requireNotPulledBefore(request, ladder);
         QuoteOutcome outcome = outcomeOf(request, quote, ladder);
         if (outcome != request.quoteOutcome) {
-            boolean ofProtection =
-                    outcome == QuoteOutcome.PROTECTION_TRIPPED || request.quoteOutcome == QuoteOutcome.PROTECTION_TRIPPED;
+            boolean ofProtection = outcome == QuoteOutcome.PROTECTION_TRIPPED
+                    || request.quoteOutcome == QuoteOutcome.PROTECTION_TRIPPED;
             violation(
                     ofProtection ? Promise.MAKER_PROTECTION : Promise.QUOTES,
                     request,
@@ -57,7 +64,8 @@ final class QuoteRules {
             replace(request, ladder, wanted, new long[] {held[0] + added[0], held[1] + added[1]}, lastPrice);
         }
         for (Side side : Side.values()) {
-            Effect effect = workspace.effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
+            Effect effect =
+                    workspace.effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
             effect.on(pair, request.pairSeq, side);
             effect.id = side == Side.BUY ? request.id : 0;
             effect.locked = added[side.ordinal()];
@@ -84,7 +92,8 @@ final class QuoteRules {
             violation(Promise.CANCEL_NOT_REJECTED, request, "was rejected");
         } else if (reason == Rejection.PROTECTION_TRIPPED) {
             protection.rejected(request);
-        } else if (List.of(Rejection.TERMS, Rejection.SIZE, Rejection.STALE, Rejection.INSUFFICIENT_FUNDS).contains(reason)) {
+        } else if (List.of(Rejection.TERMS, Rejection.SIZE, Rejection.STALE, Rejection.INSUFFICIENT_FUNDS)
+                .contains(reason)) {
             violation(Promise.QUOTES, request, "was rejected as " + reason + ", and so pulled nothing");
         }
     }
@@ -107,7 +116,8 @@ final class QuoteRules {
             case TOO_LATE -> quote.isPull() && ladder.highestNumber == 0;
             case BAD_TERMS -> !wellFormed;
             case SIZE -> quote.hasForbiddenSize(pair);
-            case STALE -> quote.validUntil() != 0 && (request.resultMicros == 0 || request.resultMicros > quote.validUntil());
+            case STALE ->
+                quote.validUntil() != 0 && (request.resultMicros == 0 || request.resultMicros > quote.validUntil());
             case INSUFFICIENT_FUNDS -> wellFormed && !quote.isPull();
             case KEY_LIMIT -> !quote.isPull();
         };
@@ -142,7 +152,10 @@ final class QuoteRules {
         long least = Math.max(0, need - lastNeed[side.ordinal()]);
         long most = Math.max(0, need - held);
         if (added < least || added > most) {
-            violation(Promise.LOCKS, request, "locked " + added + " to " + side + " where the rules give " + least + " to " + most);
+            violation(
+                    Promise.LOCKS,
+                    request,
+                    "locked " + added + " to " + side + " where the rules give " + least + " to " + most);
         }
         if (outcome != QuoteOutcome.TOO_LATE) {
             lastNeed[side.ordinal()] = need;
@@ -163,7 +176,8 @@ final class QuoteRules {
                 leftOut = money[level.side().ordinal()] < 0 ? Outcome.SHORT_LOCK : null;
             }
             if (leftOut != null) {
-                ladders.expectDone(request, kept ? ladders.remove(orders[i]) : new Ladders.Ended(request.id, level), leftOut);
+                ladders.expectDone(
+                        request, kept ? ladders.remove(orders[i]) : new Ladders.Ended(request.id, level), leftOut);
                 orders[i] = Table.NONE;
             } else if (kept) {
                 book.resize(orders[i], book.total(orders[i]), level.quantity());
@@ -196,7 +210,9 @@ final class QuoteRules {
         if (opposite != Table.NONE && Book.within(side, level.price(), book.price(opposite))) {
             return phases.collects() ? Outcome.SELF_TRADE : Outcome.WOULD_CROSS;
         }
-        return !phases.collects() && pair.guards().isOutsideCollar(side, level.price(), lastPrice) ? Outcome.PRICE_COLLAR : null;
+        return !phases.collects() && pair.guards().isOutsideCollar(side, level.price(), lastPrice)
+                ? Outcome.PRICE_COLLAR
+                : null;
     }
 
     private void violation(Promise promise, Request request, String what) {

@@ -68,7 +68,8 @@ final class Reconciliation implements FinalState {
         if (desk == null || !desk.rules.ladders.crossOff(account, id, level)) {
             violations.add(
                     Promise.FINAL_ORDERS,
-                    "pair " + pair + ": account " + account + " quote " + id + " is listed with " + level + ", which is not open");
+                    "pair " + pair + ": account " + account + " quote " + id + " is listed with " + level
+                            + ", which is not open");
         }
     }
 

@@ -523,7 +523,8 @@ final class Rules {
         return fee;
     }
 
-    private void fillResting(Request cause, int order, Event.Kind kind, long price, long lots, long fee, long venueMicros) {
+    private void fillResting(
+            Request cause, int order, Event.Kind kind, long price, long lots, long fee, long venueMicros) {
         if (book.isLevel(order)) {
             protection.levelFilled(book.account(order), lots, venueMicros);
         }

@@ -72,7 +72,8 @@ final class Workspace {
         ask(Header.SHORT_OF_FUNDS, quote, quote.acceptedTick, asset, units, otherAsset, otherUnits);
     }
 
-    private void ask(int kind, Request request, long answeredTick, int asset, long units, int otherAsset, long otherUnits) {
+    private void ask(
+            int kind, Request request, long answeredTick, int asset, long units, int otherAsset, long otherUnits) {
         words[0] = Header.of(kind, 9, 0, 0, 0);
         words[Header.TICK] = request.sentTick;
         words[Header.ACCOUNT] = request.account;
@@ -80,8 +81,8 @@ final class Workspace {
         words[4] = request.id;
         words[5] = asset;
         words[6] = units;
- words[7] = otherAsset;
- words[8] = otherUnits;
+        words[7] = otherAsset;
+        words[8] = otherUnits;
         forward(words, 0);
     }
 

@@ -185,7 +185,11 @@ class PromisesTest {
 
     @Test
     void everyPromiseHasAFault() {
-        assertThat(Stream.of(faults(), ControlPromisesTest.faults(), AuctionPromisesTest.faults(), QuotePromisesTest.faults())
+        assertThat(Stream.of(
+                                faults(),
+                                ControlPromisesTest.faults(),
+                                AuctionPromisesTest.faults(),
+                                QuotePromisesTest.faults())
                         .flatMap(faults -> faults)
                         .map(Fault::promise)
                         .distinct())

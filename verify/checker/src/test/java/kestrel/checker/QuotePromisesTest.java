@@ -160,7 +160,11 @@ class QuotePromisesTest {
 
     static Stream<Fault> faults() {
         return Stream.of(
-                new Fault(TRADING_RULES, "a smaller level loses its place", "resting 1 2 0 4 BUY 99", "resting 1 3 0 4 BUY 99"),
+                new Fault(
+                        TRADING_RULES,
+                        "a smaller level loses its place",
+                        "resting 1 2 0 4 BUY 99",
+                        "resting 1 3 0 4 BUY 99"),
                 new Fault(TRADING_RULES, "a larger level keeps its place", "BUY 98 done 1 2 0 4 CANCELLED\n", ""),
                 new Fault(TRADING_RULES, "the wrong level is named", "BUY 98 done 1 2 0 4", "BUY 99 done 1 2 0 4"),
                 new Fault(TRADING_RULES, "a level crosses", "done 1 4 0 7 WOULD_CROSS", "resting 1 4 0 7 SELL 99 1"),
@@ -173,20 +177,44 @@ class QuotePromisesTest {
                 new Fault(QUOTES, "an older quote replaces a newer", "21 TOO_LATE", "21 APPLIED"),
                 new Fault(QUOTES, "a quote crosses itself", "15 0 BUY 90 1", "15 0 BUY 105 1"),
                 new Fault(QUOTES, "a sound quote fails", "22 INSUFFICIENT_FUNDS", "22 BAD_TERMS"),
-                new Fault(QUOTES, "a quote is rejected for its money", "accepted 1 14 0 0 0", "rejected 1 14 0 INSUFFICIENT_FUNDS"),
+                new Fault(
+                        QUOTES,
+                        "a quote is rejected for its money",
+                        "accepted 1 14 0 0 0",
+                        "rejected 1 14 0 INSUFFICIENT_FUNDS"),
                 new Fault(TRADING_RULES, "a failed quote leaves old prices", "SELL 105 done 1 13 0 22 CANCELLED\n", ""),
-                new Fault(JUSTIFIED_REJECTION, "a quote fails although it is covered", "BUY 90 100", "BUY 90 10 SELL 105 4"),
+                new Fault(
+                        JUSTIFIED_REJECTION,
+                        "a quote fails although it is covered",
+                        "BUY 90 100",
+                        "BUY 90 10 SELL 105 4"),
                 new Fault(CANCEL_NOT_REJECTED, "a pull is rejected", "quote 1 6 0 BUY 97 1", "quote 1 6 0"),
                 new Fault(ONE_OUTCOME, "a quote has no answer", "quoted 1 17 0 25 APPLIED 0 100\n", ""),
-                new Fault(ONE_OUTCOME, "a mass cancel misses a level", "SELL 105 removed 1 15 0 24 CANCELLED MASS_CANCEL\n", ""),
+                new Fault(
+                        ONE_OUTCOME,
+                        "a mass cancel misses a level",
+                        "SELL 105 removed 1 15 0 24 CANCELLED MASS_CANCEL\n",
+                        ""),
                 new Fault(REMOVAL_HAS_CAUSE, "nobody asked for a removal", "CANCELLED MASS_CANCEL", "CANCELLED TIMER"),
                 new Fault(MAKER_PROTECTION, "a fill is forgotten too soon", "time 110", "time 109"),
                 new Fault(MAKER_PROTECTION, "it trips too soon", "protect 1 1 0 3", "protect 1 1 0 5"),
                 new Fault(MAKER_PROTECTION, "an empty ladder's trip is not told", "pulled 1 0 18\n", ""),
                 new Fault(MAKER_PROTECTION, "a quote in flight takes effect", "10 PROTECTION_TRIPPED", "10 APPLIED"),
-                new Fault(MAKER_PROTECTION, "a trip outlasts the next protect", "read last", "quote 1 19 0 BUY 9 1\nrejected 1 19 0 PROTECTION_TRIPPED\nread last"),
-                new Fault(TRADING_RULES, "a taker goes on through a trip", "done 2 5 0 13 EXPIRED", "fill 2 5 0 13 BUY 102 1 5 TAKER 0\ndone 2 5 0 13 FILLED"),
-                new Fault(TRADING_RULES, "a trip cuts a fok short", "fill 2 6 0 17 BUY 102 1 6 TAKER 0\ndone 2 6 0 17 FILLED", "done 2 6 0 17 EXPIRED"));
+                new Fault(
+                        MAKER_PROTECTION,
+                        "a trip outlasts the next protect",
+                        "read last",
+                        "quote 1 19 0 BUY 9 1\nrejected 1 19 0 PROTECTION_TRIPPED\nread last"),
+                new Fault(
+                        TRADING_RULES,
+                        "a taker goes on through a trip",
+                        "done 2 5 0 13 EXPIRED",
+                        "fill 2 5 0 13 BUY 102 1 5 TAKER 0\ndone 2 5 0 13 FILLED"),
+                new Fault(
+                        TRADING_RULES,
+                        "a trip cuts a fok short",
+                        "fill 2 6 0 17 BUY 102 1 6 TAKER 0\ndone 2 6 0 17 FILLED",
+                        "done 2 6 0 17 EXPIRED"));
     }
 
     @Test

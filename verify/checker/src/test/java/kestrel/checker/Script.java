@@ -1,9 +1,9 @@
 package kestrel.checker;
 
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Plays a history written as text, one call a line, so that tests can doctor it. Words follow the order of the call's
@@ -69,8 +69,15 @@ final class Script {
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
             case "retry" -> history.nextIsRetry();
-            case "quote" -> history.sentQuote(n(1), n(2), i(3), n(2),
-                    IntStream.iterate(4, at -> at < words.length, at -> at + 3).mapToObj(at -> new Level(side(at), n(at + 1), n(at + 2))).toList());
+            case "quote" ->
+                history.sentQuote(
+                        n(1),
+                        n(2),
+                        i(3),
+                        n(2),
+                        IntStream.iterate(4, at -> at < words.length, at -> at + 3)
+                                .mapToObj(at -> new Level(side(at), n(at + 1), n(at + 2)))
+                                .toList());
             case "protect" -> history.sentProtect(n(1), n(2), i(3), n(4), n(5));
             case "quoted" -> history.quoted(n(1), n(2), i(3), n(4), QuoteOutcome.valueOf(words[5]), n(6), n(7));
             case "pulled" -> history.pulled(n(1), i(2), n(3));

@@ -1,7 +1,5 @@
 package kestrel.system;
 
-import kestrel.cluster.ailment.Ailment;
-import kestrel.pipeline.spec.ServiceNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ailment.Ailment;
+import kestrel.pipeline.spec.ServiceNames;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,7 +69,8 @@ class StopLeaseTest {
         try (TestCluster cluster = new TestCluster(dir, "--set=mark_out_ms=600000", "--set=ailments=1")) {
             cluster.upAndFund();
             List<String> members = cluster.folder.spec().members(0);
-            members.forEach(name -> Ailment.cut(name.equals("funds-0") ? members : List.of("funds-0")).inflict(cluster.folder, name));
+            members.forEach(name -> Ailment.cut(name.equals("funds-0") ? members : List.of("funds-0"))
+                    .inflict(cluster.folder, name));
             TestCluster.await(() -> members.stream().allMatch(name -> isLive(cluster, name) != name.equals("funds-0")));
 
             Invocation asked = cluster.run("ready-to-stop", "funds-0", "--timeout=5");
@@ -90,13 +91,21 @@ class StopLeaseTest {
         try (TestCluster cluster =
                 new TestCluster(dir, "--hosts=127.0.0.1/a,127.0.0.2/b,127.0.0.3/c", "--gateways=2")) {
             cluster.upAndFund();
-            List<List<String>> waves = cluster.run("restart").err().lines()
+            List<List<String>> waves = cluster.run("restart")
+                    .err()
+                    .lines()
                     .filter(line -> line.startsWith("restarted "))
                     .map(line -> List.of(line.substring("restarted ".length()).split(", ", -1)))
                     .toList();
-            assertThat(waves.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.folder.names());
+            assertThat(waves.stream().flatMap(List::stream))
+                    .containsExactlyInAnyOrderElementsOf(cluster.folder.names());
             assertThat(waves).anyMatch(wave -> wave.size() > 1);
-            assertThat(waves).allMatch(wave -> wave.stream().map(name -> cluster.folder.member(name).zone()).distinct().count() == 1);
+            assertThat(waves)
+                    .allMatch(wave -> wave.stream()
+                                    .map(name -> cluster.folder.member(name).zone())
+                                    .distinct()
+                                    .count()
+                            == 1);
             cluster.trade(10);
         }
     }

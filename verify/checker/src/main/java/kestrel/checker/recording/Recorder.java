@@ -1,15 +1,15 @@
 package kestrel.checker.recording;
 
-import java.util.List;
-import kestrel.checker.Level;
-import kestrel.checker.QuoteOutcome;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.checker.Action;
 import kestrel.checker.History;
+import kestrel.checker.Level;
 import kestrel.checker.Liquidity;
 import kestrel.checker.Outcome;
 import kestrel.checker.Phase;
+import kestrel.checker.QuoteOutcome;
 import kestrel.checker.Rejection;
 import kestrel.checker.Removal;
 import kestrel.checker.SelfTrade;
@@ -109,7 +109,8 @@ public final class Recorder implements History {
     }
 
     @Override
-    public void quoted(long account, long id, int pair, long pairSeq, QuoteOutcome outcome, long lockedQuote, long lockedBase) {
+    public void quoted(
+            long account, long id, int pair, long pairSeq, QuoteOutcome outcome, long lockedQuote, long lockedBase) {
         put(account, id, pairSeq, clockMicros);
         words[6] = venueMicros;
         words[7] = lockedQuote;

@@ -49,3 +49,13 @@ The new property tests draw fresh seeds, and passed with 10 to 100 times their t
 A second model reviewer read two more changes. `OldClusterTest` only gained a case. `FixCopiesTest.aResentMassCancelCoversTheAccountsThatItsFirstCopyDid` now waits 50 simulated milliseconds before its cut:
 since the leader sends its packets in another order, the scene's new order no longer reached funds, and the test's own check of its staging failed. The product ended correctly with every wait from 0 to 200 ms.
 With the old bug planted, the changed test fails.
+
+## The checker's `Rules`, and `FixReversalsTest`
+
+A third model reviewer, which wrote neither, compared both with 0.5.0.
+
+`Rules` lost no check. Each line that went is in a method that auctions share: `fee`, `fillResting`, `passesOwn`, `traded` and `endAtExpiry`. The new exemptions apply only once a change of phase has been heard, and
+`Phases` requires a cause for each. With no breaker, a claimed trip is still a violation. A maker's fill is now expected after its taker's, which changes nothing, since events are compared by account and the two differ.
+
+`FixReversalsTest` now requires an ended order's true totals where it took "unknown", and the two cases that went tested a search of the ledger that no longer exists. Their 2,500 trades are still reversed.
+Two cases had become looser: they no longer looked at the price (44), and one not at the quantity (38). Both do again, and at the average price.

@@ -19,7 +19,6 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
-import kestrel.pipeline.stream.QuorumView;
 import kestrel.pipeline.stream.Source;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.platform.Agent;

@@ -48,7 +48,7 @@ class FixReversalsTest extends FixScene {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=1");
 
         reverse(2);
-        copy.expectOnly("150=H|39=B|38=50|14=1|151=0|58=reversed");
+        copy.expectOnly("150=H|39=B|38=50|44=10|14=1|151=0|6=10|58=reversed");
     }
 
     @Test
@@ -73,7 +73,7 @@ class FixReversalsTest extends FixScene {
         ScriptedFirm firm = isDropCopy ? dropCopy().logOn(0, "|9002=1") : ann;
 
         reverse(1);
-        firm.expectOnly("150=H|39=B|14=1|151=0|58=reversed" + (isDropCopy ? "" : " own=unknown"));
+        firm.expectOnly("150=H|39=B|38=50|44=10|14=1|151=0|6=10|58=reversed" + (isDropCopy ? "" : " own=unknown"));
     }
 
     @Test

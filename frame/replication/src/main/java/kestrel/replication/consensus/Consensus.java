@@ -1,18 +1,18 @@
 package kestrel.replication.consensus;
 
 import java.util.Map;
-import kestrel.pipeline.health.Health;
-import kestrel.pipeline.stream.QuorumView;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.stream.QuorumView;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -90,7 +90,8 @@ public final class Consensus {
     }
 
     public QuorumView quorumView(Map<String, Health> present) {
-        Membership membership = log == null ? Membership.ALL : Membership.of(log.tail().epoch());
+        Membership membership =
+                log == null ? Membership.ALL : Membership.of(log.tail().epoch());
         return new QuorumView(
                 membership.equals(Membership.ALL) ? "" : group.name(membership.member()),
                 switch (membership.phase()) {

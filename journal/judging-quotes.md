@@ -1,0 +1,11 @@
+# Judging quotes
+
+**Problem.** The checker must judge quotes and the makers' protection without sharing the matcher's mistakes. A model that had not read the matcher's code for them wrote these rules, from the trading rules and a description of the reports.
+
+- **A level is a row of the checker's book**, under its quote's negated id. So fills, auctions and the self-trade rule need nothing new, and no cancel finds it. A second book for levels would have doubled those rules.
+- **A quote runs at its own `done`**, which is its last report and has both locks. An order runs at its first.
+- **Locks have two bounds.** Funds decides before it knows what has filled. It must add at least the increase over the last quote, and at most the increase over what still stands.
+- **Some causes are believed:** the key's rate and its cap on orders. Bad terms, sizes and deadlines are judged, and a lack of money is wrong if both sides were surely covered.
+- **A rejection for a trip is judged at the end**, since it can be heard before the trip. The last `protect` that was sent before the quote must have tripped.
+
+`QuotePromisesTest` has a history that was worked out by hand, and 27 ways to doctor it. It caught the checker's own first mistake: a trip during a `fok` was never carried out.

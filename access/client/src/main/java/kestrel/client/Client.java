@@ -180,7 +180,9 @@ public final class Client implements Agent {
         if (request.action == Action.REMOVE) {
             throw new IllegalArgumentException("only the venue makes removals");
         }
-        if (!ready || outstanding() >= window || (timers.isArming(request.account) && request.action == Action.NEW)) {
+        if (!ready
+                || outstanding() >= window
+                || (timers.isArming(request.account) && (request.action == Action.NEW || request.placesLevels()))) {
             return false;
         }
         Listing listing = markets().listing();

@@ -15,5 +15,7 @@ public enum Event {
     /** The request may or may not have been accepted: the client has stopped, or funds has forgotten its answer. */
     UNKNOWN,
     /** An operator has undone a trade. It repeats the fields of this account's {@link #FILL}, and comes after it. */
-    REVERSAL
+    REVERSAL,
+    /** The account's protection has pulled its ladder on the pair. The {@link #DONE}s of the levels that were left follow. */
+    PULLED
 }

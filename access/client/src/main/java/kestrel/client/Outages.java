@@ -3,7 +3,6 @@ package kestrel.client;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.platform.Agent;
-import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 
 /**
@@ -36,8 +35,7 @@ final class Outages {
 
     /** A cancel that can be numbered waits instead, since its order may be waiting too. */
     boolean refuses(Attachment attachment, Request request) {
-        return isAway(attachment)
-                && (!attachment.isStarted() || request.action == Action.NEW || request.action == Action.REPLACE);
+        return isAway(attachment) && (!attachment.isStarted() || !request.cancels());
     }
 
     boolean isAway(Attachment attachment) {

@@ -62,6 +62,12 @@ public final class Report {
 
     /** For {@code ACCEPTED}: what the request added to the account's locks, in units of the asset paid. */
     public long locked;
+    /** For a quote's {@code ACCEPTED}: the same for its asks, in the base asset, while {@link #locked} is for its bids. */
+    public long lockedBase;
+    /** Whether this is about a level. Its name is the id of the quote that made it, its side and {@link #levelPrice}. */
+    public boolean level;
+    /** In ticks. */
+    public long levelPrice;
 
     /** Whether this answers, or is the requester's side of, a request offered to this client. If so it has a tag. */
     public boolean own;
@@ -120,6 +126,9 @@ public final class Report {
         copy.detail = detail;
         copy.fee = fee;
         copy.locked = locked;
+        copy.lockedBase = lockedBase;
+        copy.level = level;
+        copy.levelPrice = levelPrice;
         copy.own = own;
         copy.tag = tag;
         copy.firstResult = firstResult;
@@ -162,6 +171,9 @@ public final class Report {
         detail = null;
         fee = 0;
         locked = 0;
+        lockedBase = 0;
+        level = false;
+        levelPrice = 0;
         own = false;
         tag = 0;
         firstResult = false;

@@ -8,8 +8,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LevelList;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
@@ -23,7 +26,6 @@ import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportReader;
-import kestrel.protocol.client.ReportRecord;
 import kestrel.protocol.client.ReversedFill;
 import kestrel.protocol.funds.AnswerRun;
 import kestrel.protocol.funds.Fate;
@@ -48,6 +50,8 @@ final class Reporter {
     private boolean firstResult;
     private boolean continued;
     private boolean unfinished;
+    /** Of the last level that has traded. */
+    private long levelPrice;
 
     /** For each shard, the session's request whose events go on in a later frame. */
     private final Map<Integer, CutShort> cutShort = new HashMap<>();
@@ -136,6 +140,7 @@ final class Reporter {
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
                 case MAKER_FILL -> fill(ofMaker(Event.FILL), events.madeTrade);
                 case RESTING -> resting();
+                case LADDER -> onLadder(events.ladder);
                 case DONE -> done();
             }
         }
@@ -163,6 +168,8 @@ final class Reporter {
         for (MissedFill fill : missed.fills()) {
             report.start(Event.FILL, fill.account(), fill.clientOrderId(), fill.pair());
             report.missed = fill;
+            report.level = fill.level();
+            report.levelPrice = fill.level() ? fill.limit() : 0;
             report.order = fill.order();
             report.inUncross = fill.uncrossMicros() != 0;
             report.timeMicros = report.inUncross ? fill.uncrossMicros() : Stamp.micros(missed.stamp());
@@ -249,8 +256,9 @@ final class Reporter {
         }
         if (!accounts.contains(slot.request.account)) {
             window.close(slot);
-        } else if (slot.request.action == Action.REPLACE && answers.locked != 0 && !promptAnswers) {
-            // Only the shard's event has the order's side, which says what asset was locked.
+        } else if (!promptAnswers
+                && (slot.request.action == Action.REPLACE ? answers.locked != 0 : slot.request.placesLevels())) {
+            // Only the shard's event says which asset a replace has locked, or what a quote's asks have.
             slot.state = Window.State.ACCEPTED_QUIETLY;
             slot.locked = answers.locked;
             return;
@@ -279,7 +287,9 @@ final class Reporter {
         unfinished = true;
         if (!told) {
             answer(Event.ACCEPTED, request, own, tag).locked = request.locked;
-            if (request.locked != 0) {
+            if (request.action == Action.QUOTE) {
+                report.lockedBase = request.get(OrderField.LOCKED_BASE);
+            } else if (request.locked != 0) {
                 report.side = request.side;
             }
             listener.onReport(report);
@@ -305,20 +315,80 @@ final class Reporter {
             acceptMassCancel(massCancel);
         }
         if (events.pairSeq != 0) {
-            if (events.next(in) != ReportRecord.DONE) {
-                throw new MalformedException("a removal does not end its order");
+            switch (events.next(in)) {
+                case DONE -> {
+                    matching(Event.DONE, removal.account, removal.target).order = events.states.requester;
+                    report.outcome = events.outcome;
+                    tellRemoved(massCancel);
+                }
+                case LADDER -> {
+                    for (LevelList level = events.ladder.ended.rewind(); level.next(); ) {
+                        matching(Event.DONE, removal.account, level.quoteId);
+                        describe(level);
+                        tellRemoved(massCancel);
+                    }
+                }
+                default -> throw new MalformedException("a removal does not end its order");
             }
-            matching(Event.DONE, removal.account, removal.target).order = events.states.requester;
-            report.outcome = events.outcome;
-            report.removal = removal.removal == Removal.EXPIRY_TIMER ? Removal.EXPIRY : removal.removal;
-            report.own = massCancel != null;
-            report.tag = massCancel == null ? 0 : massCancel.tag;
-            report.firstResult = massCancel != null && massCancel.removed++ == 0;
-            listener.onReport(report);
         }
         if (massCancel != null && ++massCancel.removals == removal.quantity) {
             endMassCancel(attachment.window, massCancel);
         }
+    }
+
+    private void tellRemoved(Window.@Nullable Slot massCancel) {
+        Removal why = events.request.removal;
+        report.removal = why == Removal.EXPIRY_TIMER ? Removal.EXPIRY : why;
+        report.own = massCancel != null;
+        report.tag = massCancel == null ? 0 : massCancel.tag;
+        report.firstResult = massCancel != null && massCancel.removed++ == 0;
+        listener.onReport(report);
+    }
+
+    private void onLadder(LadderChange change) {
+        if (change.cause == LadderChange.Cause.TRIP) {
+            onPulled(change);
+            return;
+        }
+        tellLevels(Event.DONE, change.ended);
+        if (change.cause == LadderChange.Cause.QUOTE) {
+            tellLevels(Event.RESTING, change.standing);
+        }
+    }
+
+    private void tellLevels(Event event, LevelList levels) {
+        for (levels.rewind(); levels.next(); ) {
+            ofRequester(event, levels.quoteId).lastResult = false;
+            unfinished = true;
+            listener.onReport(describe(levels));
+        }
+    }
+
+    private void onPulled(LadderChange pull) {
+        listener.onReport(ofPull(Event.PULLED, pull, 0));
+        for (LevelList level = pull.ended.rewind(); level.next(); ) {
+            ofPull(Event.DONE, pull, level.quoteId);
+            listener.onReport(describe(level));
+        }
+    }
+
+    private Report ofPull(Event event, LadderChange pull, long quoteId) {
+        matching(event, pull.account, quoteId).pair = pull.pair;
+        report.pairSeq = pull.pairSeq;
+        report.side = null;
+        report.removal = Removal.PROTECTION;
+        return report;
+    }
+
+    private Report describe(LevelList level) {
+        report.level = true;
+        report.side = level.side;
+        report.levelPrice = level.price;
+        report.price = level.price;
+        report.quantity = level.outcome == null ? level.open() : 0;
+        report.outcome = level.outcome;
+        report.order = level.filled == 0 ? null : level.state();
+        return report;
     }
 
     private void acceptMassCancel(Window.Slot slot) {
@@ -416,6 +486,13 @@ final class Reporter {
 
     private Report ofMaker(Event event) {
         matching(event, events.makerAccount, events.makerOrder).order = events.states.maker;
+        if (events.makerIsLevel) {
+            // A level's fill always has its state, and its end as filled follows at once.
+            levelPrice = report.order == null ? levelPrice : report.order.price();
+            report.level = true;
+            report.levelPrice = levelPrice;
+            report.price = levelPrice;
+        }
         if (events.inUncross) {
             report.inUncross = true;
             report.timeMicros = events.uncrossMicros;

@@ -3,6 +3,7 @@ package kestrel.client;
 import java.util.Objects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.TermsCheck;
@@ -27,11 +28,19 @@ public final class TermsReader {
             this.notPositive = notPositive;
             this.offGrid = offGrid;
         }
+
+        /** For what {@link Amount#count} returns in place of a count. */
+        Reason faultOf(long count) {
+            return count == Amount.NOT_POSITIVE ? notPositive : count == Amount.OFF_GRID ? offGrid : Reason.OVERFLOW;
+        }
     }
 
     /** The amounts that a message or a row states. */
-    public interface Stated {
+    public interface Stated extends Amounts {
         boolean has(Part part);
+    }
+
+    public interface Amounts {
 
         /** Throws the door's own error if it is missing or is no number. The result may be reused by the next call. */
         Amount amount(Part part);
@@ -42,7 +51,7 @@ public final class TermsReader {
     private Step faultyStep = Step.ONE;
 
     /**
-     * Sets the amounts of an order or a replace that has all its other terms, and leaves any other request alone. One whose
+     * Sets the amounts of an order, a replace or a protect that has all its other terms, and leaves any other request alone. One whose
      * pair is an {@link UnlistedPair} gets none, and no verdict: send it to funds for that.
      *
      * @return why the venue rejects it, or null
@@ -50,10 +59,13 @@ public final class TermsReader {
     public @Nullable Reason read(Request request, Stated stated, Markets markets) {
         fault = null;
         faultyPart = null;
-        if (request.cancels()) {
+        if (!request.isPriced() && request.action != Action.PROTECT) {
             return null;
         }
         Pair pair = UnlistedPair.isCode(request.pair) ? null : markets.pair(request.pair);
+        if (request.action == Action.PROTECT) {
+            return readProtect(request, stated, markets, pair);
+        }
         if (!request.market || stated.has(Part.PRICE)) {
             request.price = count(stated, Part.PRICE, pair == null ? null : markets.tickSize(pair.id()));
         }
@@ -75,13 +87,18 @@ public final class TermsReader {
         }
     }
 
+    private @Nullable Reason readProtect(Request protect, Stated stated, Markets markets, @Nullable Pair pair) {
+        if (stated.amount(Part.QUANTITY).value().signum() != 0) {
+            protect.quantity = count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
+        }
+        return fault == null && pair != null ? TermsCheck.faultInProtect(protect) : fault;
+    }
+
     private long count(Stated stated, Part part, @Nullable Step step) {
         Amount amount = stated.amount(part);
         long count = step == null ? 0 : amount.count(step);
         if (step != null && count <= 0 && fault == null) {
-            fault = count == Amount.NOT_POSITIVE
-                    ? part.notPositive
-                    : count == Amount.OFF_GRID ? part.offGrid : Reason.OVERFLOW;
+            fault = part.faultOf(count);
             faultyPart = part;
             faultyStep = step;
         }
@@ -90,7 +107,7 @@ public final class TermsReader {
 
     private String explain(Request request, Reason reason) {
         if (reason == Reason.OVERFLOW) {
-            return "the " + (request.action == Action.NEW ? "order" : "replace") + " is too large";
+            return "the " + (request.action == Action.NEW ? "order" : Words.of(request.action)) + " is too large";
         }
         if (faultyPart != null) {
             return Words.of(Objects.requireNonNull(faultyPart)) + " must be a positive multiple of "
@@ -98,6 +115,7 @@ public final class TermsReader {
         }
         return switch (reason) {
             case BAD_PRICE -> "a market order has no price";
+            case BAD_TIME -> "a protect has a window of 1 to " + Quotes.MAX_WINDOW_MILLIS + " ms";
             case BAD_TIF -> "a market order is ioc";
             default -> "only a market buy has a max_spend";
         };

@@ -80,6 +80,10 @@ final class EntryRouter implements Router {
     }
 
     private void route(Feed feed, LaneRecord kind) {
+        if (kind == LaneRecord.LADDER) {
+            routeLadder(feed);
+            return;
+        }
         if (result.isUnrequested()) {
             routeUnrequested(feed, kind);
             return;
@@ -100,6 +104,15 @@ final class EntryRouter implements Router {
             for (int i = 0, count = afforded(makers, feed); i < count; i++) {
                 reports(makers.found[i], feed).forMaker(kind, result);
             }
+        }
+    }
+
+    private void routeLadder(Feed feed) {
+        if (result.isUnrequested()) {
+            index.find(result.ladder.account, feed, requesters);
+        }
+        for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
+            reports(requesters.found[i], feed).ladder(result.ladder);
         }
     }
 

@@ -9,10 +9,15 @@ import java.util.Set;
 import kestrel.matching.BookPage;
 import kestrel.matching.PriceLevels;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.LevelList;
+import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.Subject;
+import kestrel.protocol.Trade;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -36,6 +41,9 @@ final class Mirror {
 
     private final Memory memory = new Memory();
     private final RecordTable orders;
+    /** The accounts and pairs that have quoted. A level's key among the orders is the negated slot here, and its rank. */
+    private final RecordTable quoters;
+
     private final PriceLevels levels;
     private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
     private final List<Market> changed = new ArrayList<>();
@@ -50,6 +58,7 @@ final class Mirror {
 
     Mirror(long salt) {
         orders = memory.newTable(OPEN + 1);
+        quoters = memory.newTable(0);
         levels = new PriceLevels(memory);
         memory.salt(salt);
     }
@@ -84,7 +93,12 @@ final class Mirror {
     void merge(BookPage page, long stamp) {
         timeMicros = timeMicros == 0 ? Stamp.micros(stamp) : timeMicros;
         for (BookPage.Order order : page.orders()) {
-            rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
+            if (order.isLevel()) {
+                restLevel(
+                        quoter(order.account(), order.pair()), order.pair(), order.side(), order.price(), order.open());
+            } else {
+                rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
+            }
         }
         page.sequences().forEach(last -> market(last.pair()).startAt(last));
         whole = page.isLast();
@@ -113,7 +127,12 @@ final class Mirror {
                         result.request.price,
                         result.quantity);
             } else if (kind == LaneRecord.DONE && result.endsOrder()) {
-                remove(orders.find(result.account, result.clientOrderId));
+                remove(
+                        !result.endsLevel()
+                                ? orders.find(result.account, result.clientOrderId)
+                                : result.subject == Subject.MAKER ? maker() : taker());
+            } else if (kind == LaneRecord.LADDER) {
+                onLadder(result.ladder);
             }
         }
         for (int i = 0; i < changed.size(); i++) {
@@ -139,11 +158,53 @@ final class Mirror {
 
     private void onTrade(long stamp) {
         market(result.request.pair).onTrade(result.trade, result.request.side, result.trade.timeMicros(stamp));
-        fill(orders.find(result.trade.makerAccount, result.trade.makerOrder));
+        fill(maker());
         if (result.trade.inUncross) {
             onRequest();
-            fill(orders.find(result.request.account, result.request.clientOrderId));
+            fill(taker());
         }
+    }
+
+    private int maker() {
+        Trade trade = result.trade;
+        return trade.makerIsLevel
+                ? orders.find(
+                        quoter(trade.makerAccount, result.request.pair),
+                        rank(result.request.side.opposite(), trade.makerPrice()))
+                : orders.find(trade.makerAccount, trade.makerOrder);
+    }
+
+    /** Of a trade of an uncross. */
+    private int taker() {
+        Request later = result.request;
+        return result.trade.takerIsLevel
+                ? orders.find(quoter(later.account, later.pair), rank(later.side, later.price))
+                : orders.find(later.account, later.clientOrderId);
+    }
+
+    private void onLadder(LadderChange change) {
+        onStep(change.pair, change.pairSeq);
+        long quoter = quoter(change.account, change.pair);
+        for (LevelList level = change.ended.rewind(); level.next(); ) {
+            remove(orders.find(quoter, rank(level.side, level.price)));
+        }
+        for (LevelList level = change.standing.rewind(); level.next(); ) {
+            restLevel(quoter, change.pair, level.side, level.price, level.open());
+        }
+    }
+
+    private void restLevel(long quoter, int pair, Side side, long price, long open) {
+        if (orders.get(orders.find(quoter, rank(side, price)), OPEN) != open) {
+            rest(quoter, rank(side, price), pair, side, price, open);
+        }
+    }
+
+    private long quoter(long account, int pair) {
+        return -quoters.findOrInsert(account, pair);
+    }
+
+    private static long rank(Side side, long price) {
+        return side == Side.BUY ? -price : price;
     }
 
     private void fill(int order) {
@@ -160,7 +221,7 @@ final class Mirror {
         ordersUntilMeasure--;
         int order = orders.insert(account, id);
         orders.set(order, PAIR, pair);
-        orders.set(order, RANK, side == Side.BUY ? -price : price);
+        orders.set(order, RANK, rank(side, price));
         orders.set(order, OPEN, open);
         change(order, open, 1);
     }

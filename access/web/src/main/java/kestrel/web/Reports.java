@@ -53,7 +53,7 @@ final class Reports {
         switch (report.event) {
             case ACCEPTED -> writeAccepted(report, markets, out);
             case REFUSED, REJECTED, UNKNOWN -> writeDenied(report, markets, out);
-            case RESTING, FILL, DONE, REVERSAL -> writeResult(report, markets, out);
+            case RESTING, FILL, DONE, REVERSAL, PULLED -> writeResult(report, markets, out);
         }
     }
 

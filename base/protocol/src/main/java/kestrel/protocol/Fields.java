@@ -41,6 +41,10 @@ public final class Fields {
         return at.find(field.tag(), true) ? Arrays.copyOfRange(bytes, at.end - (int) at.value, at.end) : NONE.bytes;
     }
 
+    public boolean hasBytes(Field field) {
+        return new Cursor().find(field.tag(), true);
+    }
+
     public Fields with(Field field, long number) {
         Encoder entry = new Encoder(2 * Encoder.MAX_VARINT_BYTES);
         return put(

@@ -24,7 +24,9 @@ public enum LaneRecord {
     /** A {@link PhaseChange}, in a shard's log. */
     PHASE,
     /** A trade of an uncross, with the terms of its later order. {@link ResultReader} gives it as a {@link #TRADE}. */
-    CROSS;
+    CROSS,
+    /** A {@link LadderChange}, in a shard's log. */
+    LADDER;
 
     static final int ESCAPE = 7 << 5;
 

@@ -29,7 +29,17 @@ public enum OrderField implements Field {
     /** On a FIX cancel or replace: the text by which it named its target, unless that is the target's id. Its reject repeats that. */
     TARGET_NAME(Part.TERMS, Rulebook.V0_6, true),
     /** On a FIX replace: funds rejects it if its target has an expiry time. */
-    STATES_NO_EXPIRY(Part.IDENTITY, Rulebook.V0_6);
+    STATES_NO_EXPIRY(Part.IDENTITY, Rulebook.V0_6),
+    /** On a quote: its {@link Ladder}. A pull has none. */
+    LADDER(Part.TERMS, Rulebook.V0_6, true),
+    /** On a quote whose client order id is not its number. */
+    QUOTE_NUMBER(Part.TERMS, Rulebook.V0_6),
+    /** On a quote: see {@link Quotes#verdict}. Whoever reads its decimals sets it if they are off the grid, and funds for any other cause. */
+    QUOTE_OUTCOME(Part.TERMS, Rulebook.V0_6),
+    /** On a quote: the units of the base asset that its asks added to the account's locks. */
+    LOCKED_BASE(Part.DECISION, Rulebook.V0_6),
+    /** On a protect: how long a fill counts. */
+    WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -63,9 +73,19 @@ public enum OrderField implements Field {
     }
 
     /** Whether a client may send all of these fields, each in the form that it has. */
-    static boolean areSupported(Fields sent) {
-        return sent.all((tag, holdsBytes) ->
-                tag < ALL.size() && ALL.get(tag).part != Part.DECISION && ALL.get(tag).holdsBytes == holdsBytes);
+    static boolean areSupported(Fields sent, Action action) {
+        return sent.all((tag, holdsBytes) -> tag < ALL.size()
+                && ALL.get(tag).part != Part.DECISION
+                && ALL.get(tag).holdsBytes == holdsBytes
+                && ALL.get(tag).appliesTo(action));
+    }
+
+    private boolean appliesTo(Action action) {
+        return switch (this) {
+            case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME -> action == Action.QUOTE;
+            case WINDOW_MILLIS -> action == Action.PROTECT;
+            default -> true;
+        };
     }
 
     /** For fields that are supported. */

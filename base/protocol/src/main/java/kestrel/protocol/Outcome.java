@@ -21,6 +21,22 @@ public enum Outcome {
     BREAKER,
     /** The order cannot rest, and found its pair in an auction. */
     AUCTION,
+    /** A quote that was on its way when its account's protection tripped. It has had no effect. */
+    PROTECTION_TRIPPED,
+    // A quote that has failed for the Reason of the same name, and so has pulled its account's ladder.
+    BAD_PRICE,
+    BAD_QUANTITY,
+    OFF_TICK,
+    OFF_LOT,
+    OVERFLOW,
+    TOO_MANY_LEVELS,
+    BAD_TIME,
+    BAD_TIF,
+    STALE,
+    ABOVE_MAX_QUANTITY,
+    INSUFFICIENT_FUNDS,
+    TOO_MANY_ORDERS,
+    RATE_LIMITED,
     /** What a client reads for an outcome of a later release. The venue never writes it. It stays last. */
     OTHER
 }

@@ -57,6 +57,10 @@ public enum Reason {
     PAIR_AUCTION(false),
     /** For a retry: no sending of the request has had effect, and none will. Its id is used up. */
     NOT_RECEIVED(false),
+    /** The account's protection has pulled its quotes. The next protect lets it quote again. */
+    PROTECTION_TRIPPED(false),
+    /** A side of a quote has more than {@link Ladder#MAX_LEVELS}. Clients meet it only as that quote's outcome. */
+    TOO_MANY_LEVELS(false),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

@@ -10,6 +10,8 @@ public enum Removal {
     EXPIRY,
     /** Sent by funds at the order's expiry time, so that a quiet shard gets such a stamp. */
     EXPIRY_TIMER,
+    /** The maker's protection has pulled a level. Only reports have it: see {@link LadderChange.Cause#TRIP}. */
+    PROTECTION,
     /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
     OTHER;
 

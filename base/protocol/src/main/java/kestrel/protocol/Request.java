@@ -29,7 +29,7 @@ public final class Request {
     public int session;
     /** The request's number in its session and partition, from 1. */
     public long number;
-    /** Set by funds: the units of the paid asset that this request added to the account's locks. */
+    /** Set by funds: the units of the paid asset that this request added to the account's locks. A quote has its bids' here. */
     public long locked;
 
     public RequestOptions options = RequestOptions.NONE;
@@ -97,6 +97,19 @@ public final class Request {
         return this;
     }
 
+    /** Replaces the account's ladder on the pair. An empty one pulls it. The id must be higher than its last quote's there. */
+    public Request quote(long account, long id, int pair, Ladder ladder) {
+        reset(Action.QUOTE, account, id, pair);
+        return Quotes.withLadder(this, ladder);
+    }
+
+    /** Has the account's ladder on the pair pulled once so many lots of it fill within the window. Zero for both turns that off. */
+    public Request protect(long account, long id, int pair, long lots, long windowMillis) {
+        reset(Action.PROTECT, account, id, pair);
+        quantity = lots;
+        return with(OrderField.WINDOW_MILLIS, windowMillis);
+    }
+
     public Request remove(long account, int pair, long order, Removal why) {
         reset(Action.REMOVE, account, order, pair);
         target = order;
@@ -132,7 +145,27 @@ public final class Request {
 
     /** Whether it can only take orders off the books. */
     public boolean cancels() {
-        return action != Action.NEW && action != Action.REPLACE;
+        return !isPriced() && action != Action.PROTECT && !placesLevels();
+    }
+
+    /** Whether it has a price and a quantity of its own: an order or a replace. */
+    public boolean isPriced() {
+        return action == Action.NEW || action == Action.REPLACE;
+    }
+
+    /** Whether it is a quote or a protect. */
+    public boolean isOfLadder() {
+        return action == Action.QUOTE || action == Action.PROTECT;
+    }
+
+    /** Whether it is a quote that has no levels, or has failed. */
+    public boolean isPull() {
+        return action == Action.QUOTE && !Quotes.placesLevels(this);
+    }
+
+    /** Whether it is a quote that is neither a pull nor bound to fail. */
+    public boolean placesLevels() {
+        return action == Action.QUOTE && Quotes.placesLevels(this);
     }
 
     /** Whether it only asks for the answer to an earlier sending. See {@link #resent}. */
@@ -152,7 +185,7 @@ public final class Request {
 
     /** The id of the order that this request places or acts on. */
     public long order() {
-        return action == Action.NEW ? clientOrderId : target;
+        return action == Action.NEW || isOfLadder() ? clientOrderId : target;
     }
 
     public Request copyFrom(Request other) {

@@ -9,8 +9,8 @@ import static kestrel.protocol.Encoder.zigzag;
  * <p>A request's first byte holds, from the low bit: action + 1 (2 bits), side, time in force (2), market, same
  * account, and next number of the same session. A first byte whose low two bits are zero is left to other records.
  *
- * <p>Anything unusual is flagged above the 32 bits of the pair's varint, so a plain request spends no byte on it. A mass
- * cancel and a removal are written as cancels with such a flag. The last flag says that a block of
+ * <p>Anything unusual is flagged above the 32 bits of the pair's varint, so a plain request spends no byte on it. The actions after a replace
+ * are written as cancels with such a flag. One flag says that a block of
  * {@link Fields} ends the request, and any field that is added goes there.
  */
 public final class RequestCodec {
@@ -36,6 +36,8 @@ public final class RequestCodec {
     private static final long RESENT = MASS_CANCEL << 3;
     private static final long FIRST_SENT = MASS_CANCEL << 4;
     private static final long FIELDS = MASS_CANCEL << 10;
+    private static final long QUOTE = MASS_CANCEL << 11;
+    private static final long PROTECT = MASS_CANCEL << 12;
 
     private final boolean accepted;
 
@@ -75,7 +77,7 @@ public final class RequestCodec {
         Fields fields = unusual ? fieldsOf(request) : Fields.NONE;
         int at = out.reserve(MAX_USUAL_BYTES);
         byte[] bytes = out.array();
-        int kind = ((request.cancels() ? Action.CANCEL : request.action).ordinal() + 1)
+        int kind = ((request.isPriced() ? request.action : Action.CANCEL).ordinal() + 1)
                 | (request.side == Side.SELL ? SELL : 0)
                 | request.tif.ordinal() << TIF_SHIFT
                 | (request.market ? MARKET : 0);
@@ -87,7 +89,7 @@ public final class RequestCodec {
         if (request.action != Action.NEW) {
             at = putVarint(bytes, at, zigzag(request.clientOrderId - request.target));
         }
-        if (!request.cancels()) {
+        if (request.isPriced()) {
             at = putVarint(bytes, putVarint(bytes, at, request.price), request.quantity);
             if (request.market) {
                 at = putVarint(bytes, at, request.maxSpend);
@@ -158,6 +160,8 @@ public final class RequestCodec {
         return request.options.flags()
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
                 | (request.action == Action.REMOVE ? REMOVE : 0)
+                | (request.action == Action.QUOTE ? QUOTE : 0)
+                | (request.action == Action.PROTECT ? PROTECT : 0)
                 | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
                 | (isDated(request) ? FIRST_SENT : 0)
@@ -184,6 +188,10 @@ public final class RequestCodec {
         }
         if (request.action == Action.REMOVE) {
             out.code(request.removal).varint(request.quantity);
+        } else if (request.action == Action.PROTECT) {
+            out.varint(request.quantity);
+        } else if (request.action == Action.QUOTE && accepted) {
+            out.varint(request.locked);
         }
         if (!fields.isEmpty()) {
             fields.write(out);
@@ -198,7 +206,7 @@ public final class RequestCodec {
         long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT);
         request.expiresByTimer = accepted && kind == EXPIRES_BY_TIMER;
         if (kind != 0 && !request.expiresByTimer) {
-            readOtherCancel(kind, in, request);
+            readOtherAction(kind, in, request);
         }
         if ((flags & FIELDS) != 0) {
             // What a client sends is judged by funds, which can reject the one request and keep the connection.
@@ -206,12 +214,21 @@ public final class RequestCodec {
         }
     }
 
-    private void readOtherCancel(long kind, Decoder in, Request request) {
-        if (request.action != Action.CANCEL || kind != (accepted ? REMOVE : MASS_CANCEL)) {
+    private void readOtherAction(long kind, Decoder in, Request request) {
+        if (request.action != Action.CANCEL
+                || (kind != QUOTE && kind != PROTECT && kind != (accepted ? REMOVE : MASS_CANCEL))) {
             throw new MalformedException("a request has flags that do not apply");
         }
-        request.action = accepted ? Action.REMOVE : Action.MASS_CANCEL;
-        if (accepted) {
+        if (kind == QUOTE) {
+            request.action = Action.QUOTE;
+            request.locked = accepted ? in.varint() : 0;
+        } else if (kind == PROTECT) {
+            request.action = Action.PROTECT;
+            request.quantity = in.varint();
+        } else if (kind == MASS_CANCEL) {
+            request.action = Action.MASS_CANCEL;
+        } else {
+            request.action = Action.REMOVE;
             request.removal = in.openCode(REMOVALS);
             request.quantity = in.varint();
         }

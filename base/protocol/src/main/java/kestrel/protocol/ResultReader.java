@@ -16,6 +16,7 @@ public final class ResultReader {
     public long pairSeq;
     public final Trade trade = new Trade();
     public final OrderStates states = new OrderStates();
+    public final LadderChange ladder = new LadderChange();
     public final PlainResult plain = new PlainResult();
 
     /** Whose order or request a {@code resting} or {@code done} event is about. */
@@ -72,7 +73,7 @@ public final class ResultReader {
         return late;
     }
 
-    /** Whether the record just read belongs to no request: a change of phase, a prompt's answer, or an event of an uncross. */
+    /** Whether the record just read belongs to no request: a change of phase, a prompt's answer, a protection's pull, or an event of an uncross. */
     public boolean isUnrequested() {
         return unrequested;
     }
@@ -99,7 +100,7 @@ public final class ResultReader {
     }
 
     /**
-     * Returns {@code REQUEST}, {@code TRADE}, {@code RESTING}, {@code DONE}, {@code PHASE} or {@code PROMPT}. A trade of an uncross
+     * Returns {@code REQUEST}, {@code TRADE}, {@code RESTING}, {@code DONE}, {@code LADDER}, {@code PHASE} or {@code PROMPT}. A trade of an uncross
      * sets {@link #request} to its later order, as if that had just been placed.
      */
     public LaneRecord next() {
@@ -127,6 +128,7 @@ public final class ResultReader {
             case TRADE -> trade.read(in);
             case RESTING -> readResting();
             case DONE -> readDone(firstByte);
+            case LADDER -> unrequested = ladder.read(in).cause == LadderChange.Cause.TRIP;
             default -> {
                 return readUnrequested(kind);
             }
@@ -139,6 +141,11 @@ public final class ResultReader {
         return subject != Subject.REQUEST || request.action == Action.NEW;
     }
 
+    /** Whether the current {@code done} is that of a level which has filled. Levels end in every other way in a {@link #ladder}. */
+    public boolean endsLevel() {
+        return subject == Subject.MAKER ? trade.makerIsLevel : unrequested && trade.takerIsLevel;
+    }
+
     /** Whether the record just read is part of an order's history: a request for it, or one of its events. */
     public boolean concerns(LaneRecord kind, long owner, long order) {
         boolean requested = request.account == owner && request.order() == order;
@@ -146,6 +153,7 @@ public final class ResultReader {
             case REQUEST -> requested;
             case TRADE -> requested || (trade.makerAccount == owner && trade.makerOrder == order);
             case PHASE, PROMPT -> false;
+            case LADDER -> ladder.account == owner && ladder.concerns(order);
             default -> account == owner && (clientOrderId == order || (requested && !endsOrder()));
         };
     }

@@ -112,6 +112,11 @@ public final class ResultWriter {
         change.write(LaneRecord.PHASE.start(out));
     }
 
+    /** Comes before the {@code done} of its request, if it has one. */
+    public void ladder(LadderChange change) {
+        change.write(LaneRecord.LADDER.start(out));
+    }
+
     public void answerPrompt() {
         LaneRecord.PROMPT.start(out);
     }

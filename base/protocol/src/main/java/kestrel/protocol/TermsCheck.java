@@ -27,10 +27,45 @@ public final class TermsCheck {
         if (hasBadMaxSpend(request)) {
             return Reason.BAD_AMOUNT;
         }
-        boolean fits = fits(request.quantity, pair.lotUnits())
-                && fits(request.price, request.quantity)
-                && fits(request.price * request.quantity, pair.tickLotUnits());
-        return fits ? null : Reason.OVERFLOW;
+        return fits(pair, request.price, request.quantity) ? null : Reason.OVERFLOW;
+    }
+
+    static boolean fits(Pair pair, long price, long lots) {
+        return fits(lots, pair.lotUnits()) && fits(price, lots) && fits(price * lots, pair.tickLotUnits());
+    }
+
+    /** For a quote or a protect. A quote with bad terms or options is not rejected: it is made to {@link Quotes#fail}. */
+    public static @Nullable Reason judgeForLadder(Request request, Pair pair) {
+        if (faultInFields(request, Rulebook.LATEST) != null
+                || request.side != Side.BUY
+                || request.tif != TimeInForce.GTC
+                || request.market
+                || request.target != 0) {
+            return Reason.UNSUPPORTED;
+        } else if (request.action == Action.PROTECT) {
+            return faultInProtect(request);
+        }
+        Outcome verdict = Quotes.verdict(request);
+        if (verdict != null && !Quotes.isFailure(verdict)) {
+            return Reason.UNSUPPORTED;
+        }
+        try {
+            Quotes.failIfPlacing(request, Ladder.of(request).faultOn(pair));
+        } catch (MalformedException _) {
+            return Reason.UNSUPPORTED;
+        }
+        Quotes.failIfPlacing(request, faultInOptions(request));
+        return null;
+    }
+
+    public static @Nullable Reason faultInProtect(Request protect) {
+        long window = protect.get(OrderField.WINDOW_MILLIS);
+        if (protect.quantity < 0) {
+            return Reason.BAD_QUANTITY;
+        }
+        return window < Long.signum(protect.quantity) || window > Quotes.MAX_WINDOW_MILLIS
+                ? Reason.BAD_TIME
+                : faultInOptions(protect);
     }
 
     /** Only a market buy heeds the cap, and to ignore it would trade what was not asked for. */
@@ -54,7 +89,8 @@ public final class TermsCheck {
         if (options.validUntil() < 0 || options.expiresAt() < 0 || (options.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
-        return request.action == Action.REPLACE && options.selfTrade() != SelfTrade.CANCEL_TAKER
+        return (request.action == Action.REPLACE || request.isOfLadder())
+                        && options.selfTrade() != SelfTrade.CANCEL_TAKER
                 ? Reason.BAD_TIF
                 : null;
     }
@@ -64,7 +100,7 @@ public final class TermsCheck {
         Fields fields = request.options.fields();
         if (fields.isEmpty()) {
             return null;
-        } else if (!OrderField.areSupported(fields)
+        } else if (!OrderField.areSupported(fields, request.action)
                 || fields.bytes(OrderField.TARGET_NAME).length > RequestOptions.MAX_LABEL_CHARS) {
             return Reason.UNSUPPORTED;
         }

@@ -6,6 +6,8 @@ package kestrel.protocol;
  */
 public final class Trade {
     private static final int IN_UNCROSS = 1 << (TradeTotals.FLAG_BITS + 1);
+    private static final int MAKER_IS_LEVEL = IN_UNCROSS << 1;
+    private static final int TAKER_IS_LEVEL = IN_UNCROSS << 2;
 
     public long tradeSeq;
     public long makerAccount;
@@ -14,6 +16,10 @@ public final class Trade {
     public long makerTotal;
 
     public boolean makerPostOnly;
+    /** If so, {@link #makerOrder} is the id of the quote that made the level. */
+    public boolean makerIsLevel;
+    /** Only in an uncross. */
+    public boolean takerIsLevel;
     /** In ticks: the maker's price, or that of the uncross. */
     public long price;
     /** In lots. */
@@ -40,13 +46,22 @@ public final class Trade {
         return inUncross ? uncrossMicros : Stamp.micros(stamp);
     }
 
+    /** The price at which the maker rested. */
+    public long makerPrice() {
+        return inUncross ? makerLimit : price;
+    }
+
     public void write(Encoder out) {
         int totalsFlags = totals.flags(quantity);
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
                 .varint(makerTotal)
-                .u8(totalsFlags << 1 | (makerPostOnly ? 1 : 0) | (inUncross ? IN_UNCROSS : 0));
+                .u8(totalsFlags << 1
+                        | (makerPostOnly ? 1 : 0)
+                        | (inUncross ? IN_UNCROSS : 0)
+                        | (makerIsLevel ? MAKER_IS_LEVEL : 0)
+                        | (takerIsLevel ? TAKER_IS_LEVEL : 0));
         out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
         totals.write(totalsFlags, out);
         if (inUncross) {
@@ -66,7 +81,9 @@ public final class Trade {
         makerFee = in.varint();
         takerFee = in.varint();
         takerReleased = in.varint();
-        totals.read((flags & ~IN_UNCROSS) >> 1, price, quantity, in);
+        totals.read((flags & ~(IN_UNCROSS | MAKER_IS_LEVEL | TAKER_IS_LEVEL)) >> 1, price, quantity, in);
+        makerIsLevel = (flags & MAKER_IS_LEVEL) != 0;
+        takerIsLevel = (flags & TAKER_IS_LEVEL) != 0;
         inUncross = (flags & IN_UNCROSS) != 0;
         if (inUncross) {
             makerLimit = in.varint();

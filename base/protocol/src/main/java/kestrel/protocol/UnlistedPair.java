@@ -25,6 +25,6 @@ public final class UnlistedPair {
         request.price = 0;
         request.quantity = 0;
         request.maxSpend = 0;
-        return request;
+        return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }
 }

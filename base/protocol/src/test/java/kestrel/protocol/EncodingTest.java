@@ -78,7 +78,7 @@ class EncodingTest {
     /** Ordinals are stored in logs, so constants may only be appended. */
     @Example
     void wireCodesNeverChange() {
-        assertThat(codes(Action.values())).isEqualTo("new cancel replace mass_cancel remove");
+        assertThat(codes(Action.values())).isEqualTo("new cancel replace mass_cancel remove quote protect");
         assertThat(codes(Side.values())).isEqualTo("buy sell");
         assertThat(codes(TimeInForce.values())).isEqualTo("gtc ioc fok post_only");
         assertThat(codes(Subject.values())).startsWith("request target maker own_maker");

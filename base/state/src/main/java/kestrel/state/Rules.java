@@ -108,6 +108,11 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
+    /** Accounts may quote, and a shard's snapshot has the pulls that it has yet to log. */
+    public boolean takeQuotes() {
+        return reach(Rulebook.V0_6);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

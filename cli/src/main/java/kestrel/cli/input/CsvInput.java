@@ -106,6 +106,13 @@ final class CsvInput {
         return number(column, Use.AMOUNT);
     }
 
+    /** One of several in a cell that has been read as {@link #text}. */
+    Amount amount(int column, String part) {
+        numberColumn = column;
+        style.parse(part, amount);
+        return amount;
+    }
+
     private Amount number(int column, Use use) {
         numberColumn = column;
         style.parse(use(column, use), amount);

@@ -3,6 +3,7 @@ package kestrel.cli.input;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import kestrel.client.Amount;
+import kestrel.client.LadderReader;
 import kestrel.client.Markets;
 import kestrel.client.TermsReader;
 import kestrel.protocol.Action;
@@ -42,7 +43,10 @@ public final class OrderFile {
             "self_trade",
             "once",
             "text_id",
-            "cancel_on_disconnect_ms");
+            "cancel_on_disconnect_ms",
+            "bids",
+            "asks",
+            "window_ms");
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");
@@ -62,7 +66,12 @@ public final class OrderFile {
     private static final int ONCE = HEADER.column("once");
     private static final int TEXT_ID = HEADER.column("text_id");
     private static final int GRACE = HEADER.column("cancel_on_disconnect_ms");
-    private static final Action[] ACTIONS = {Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL};
+    private static final int BIDS = HEADER.column("bids");
+    private static final int ASKS = HEADER.column("asks");
+    private static final int WINDOW = HEADER.column("window_ms");
+    private static final Action[] ACTIONS = {
+        Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
+    };
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
     private static final Truth[] TRUTHS = Truth.values();
     private static final Side[] SIDES = Side.values();
@@ -126,6 +135,10 @@ public final class OrderFile {
             case NEW -> parseNew(row, account, id, pair);
             case CANCEL -> order.request.cancel(account, id, pair, target(row));
             case MASS_CANCEL -> massCancel(row, account, id, pair);
+            case QUOTE -> quote(row, account, id, pair);
+            case PROTECT ->
+                order.request.protect(
+                        account, id, pair, 0, row.has(WINDOW) ? row.integer(WINDOW, 0, Long.MAX_VALUE) : 0);
             default -> order.request.replace(account, id, pair, target(row), 0, 0);
         }
         Reason fault = terms.read(order.request, new Amounts(row), markets);
@@ -137,12 +150,34 @@ public final class OrderFile {
 
     /** A cell that seems to narrow it must not be passed over, since more would be cancelled than was meant. */
     private void massCancel(CsvInput row, long account, long id, int pair) {
+        refuseTermsOfOrder(row, "a mass cancel takes only an account and a pair");
+        order.request.massCancel(account, id, pair);
+    }
+
+    private void quote(CsvInput row, long account, long id, int pair) {
+        refuseTermsOfOrder(row, "a quote has its levels in the columns bids and asks");
+        LadderReader ladder = new LadderReader(markets, pair);
+        readLevels(row, BIDS, Side.BUY, ladder);
+        readLevels(row, ASKS, Side.SELL, ladder);
+        ladder.toQuote(account, id, order.request);
+    }
+
+    private static void readLevels(CsvInput row, int column, Side side, LadderReader ladder) {
+        for (String level : row.has(column) ? row.text(column).split(" +", -1) : new String[0]) {
+            String[] parts = level.split(":", -1);
+            if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
+                throw row.badValue(column, "is not a list of price:quantity, as in 99.5:2 99:10");
+            }
+            ladder.add(side, part -> row.amount(column, parts[part == TermsReader.Part.PRICE ? 0 : 1]));
+        }
+    }
+
+    private static void refuseTermsOfOrder(CsvInput row, String why) {
         for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET}) {
             if (row.has(column)) {
-                throw row.badValue(column, "does not apply: a mass cancel takes only an account and a pair");
+                throw row.badValue(column, "does not apply: " + why);
             }
         }
-        order.request.massCancel(account, id, pair);
     }
 
     private static RequestOptions options(CsvInput row) {

@@ -5,13 +5,18 @@ import java.util.Objects;
 import java.util.Set;
 import kestrel.audit.OrderHistory;
 import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.LevelList;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
@@ -59,7 +64,21 @@ public final class HistoryRows implements OrderHistory.Listener {
                         .empty(2);
                 endWithMoney(pair.paidAsset(result.side), result.released);
             }
+            case LADDER -> onLadder(stamp, result.ladder);
             default -> {
+                if (result.endsLevel()) {
+                    onLevel(
+                            stamp,
+                            "done",
+                            Words.of(result.outcome),
+                            pair.id(),
+                            result.pairSeq,
+                            result.side,
+                            result.subject == Subject.MAKER ? result.trade.makerPrice() : request.price,
+                            0);
+                    endWithMoney(pair.quote(), 0);
+                    return;
+                }
                 start(stamp, "done", Words.of(result.outcome), pair.id(), result.pairSeq)
                         .number(result.clientOrderId)
                         .empty(6);
@@ -109,6 +128,10 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     private void onRequest(long stamp, Pair pair, Request request, long pairSeq) {
+        if (request.action == Action.QUOTE && !Ladder.of(request).isEmpty()) {
+            onQuote(stamp, pair, request, pairSeq);
+            return;
+        }
         boolean removal = request.action == Action.REMOVE;
         start(stamp, Words.of(request.action), removal ? Words.of(request.removal) : "", pair.id(), pairSeq);
         var _ = request.clientOrderId == 0 ? out.empty() : out.number(request.clientOrderId);
@@ -122,6 +145,49 @@ public final class HistoryRows implements OrderHistory.Listener {
                 : out.empty(2);
         out.empty(2);
         endWithMoney(pair.paidAsset(request.side), request.locked);
+    }
+
+    /** A row for each level that was asked for. The first of a side has what that side added to the locks. */
+    private void onQuote(long stamp, Pair pair, Request quote, long pairSeq) {
+        Ladder asked = Ladder.of(quote);
+        for (Side side : Side.values()) {
+            for (int i = 0; i < asked.count(side); i++) {
+                onLevel(stamp, "quote", "", pair.id(), pairSeq, side, asked.price(side, i), asked.lots(side, i));
+                endWithMoney(pair.paidAsset(side), i == 0 ? Quotes.locked(quote, side) : 0);
+            }
+        }
+    }
+
+    private void onLadder(long stamp, LadderChange change) {
+        for (LevelList level : change.cause == LadderChange.Cause.QUOTE
+                ? List.of(change.ended, change.standing)
+                : List.of(change.ended)) {
+            for (level.rewind(); level.next(); ) {
+                if (level.quoteId == order) {
+                    boolean stands = level.outcome == null;
+                    onLevel(
+                            stamp,
+                            stands ? "resting" : "done",
+                            level.outcome == null ? "" : Words.of(level.outcome),
+                            change.pair,
+                            change.pairSeq,
+                            level.side,
+                            level.price,
+                            stands ? level.open() : 0);
+                    endWithMoney(0, 0);
+                }
+            }
+        }
+    }
+
+    private void onLevel(
+            long stamp, String event, String reason, int pair, long pairSeq, Side side, long price, long lots) {
+        start(stamp, event, reason, pair, pairSeq)
+                .number(order)
+                .text(Words.of(side))
+                .empty();
+        columns.price(pair, price);
+        (lots == 0 ? out.empty() : columns.quantity(pair, lots)).empty(2);
     }
 
     private void onFill(long stamp, LedgerTrade trade) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import kestrel.protocol.Action;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class InFlight {
         long latest = Math.max(
                 massCancels.getOrDefault(scope, 0L),
                 massCancels.getOrDefault(new Scope(request.account, Request.ALL_PAIRS), 0L));
-        return entry.superseded || (!request.cancels() && latest > entry.serial);
+        return entry.superseded || ((request.isPriced() || request.placesLevels()) && latest > entry.serial);
     }
 
     int size() {
@@ -96,9 +97,10 @@ final class InFlight {
             unlink(
                     request,
                     other -> other.superseded = other.request.account == request.account
-                            && other.request.order() == request.target
+                            && subject(other.request) == subject(request)
                             && other.request.pair == request.pair);
-        } else if (massCancelsInFlight > 0) {
+        }
+        if (massCancelsInFlight > 0 && (request.action == Action.NEW || request.placesLevels())) {
             lastOrders.put(new Scope(request.account, request.pair), entry.serial);
             lastOrders.put(new Scope(request.account, Request.ALL_PAIRS), entry.serial);
         }
@@ -129,6 +131,15 @@ final class InFlight {
     }
 
     private static long key(Request request) {
-        return (request.account * MIXER + request.order()) * MIXER;
+        return (request.account * MIXER + subject(request)) * MIXER;
+    }
+
+    /** What a later request must act on to supersede this one: its order, its pair's ladder, or that ladder's protection. */
+    private static long subject(Request request) {
+        return switch (request.action) {
+            case QUOTE -> Quotes.ladderId(request.pair);
+            case PROTECT -> Long.MIN_VALUE + request.pair;
+            default -> request.order();
+        };
     }
 }

@@ -14,6 +14,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
@@ -22,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** Events that one thread notes as plain numbers, and another turns into rows of a reports file. */
 final class ReportBatch {
     static final String HEADER =
-            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail";
+            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail,level_price,locked_base";
     static final int CAPACITY = 4096;
 
-    private static final int WIDTH = 11;
+    private static final int WIDTH = 12;
     /** In place of a pair that is not listed. */
     private static final int UNLISTED = Integer.MIN_VALUE;
 
@@ -35,6 +36,8 @@ final class ReportBatch {
     private static final Event[] EVENTS = Event.values();
     /** In place of a detail's code. */
     private static final int IN_UNCROSS = -1;
+
+    private static final int BY_PROTECTION = -2;
 
     private static final Side[] SIDES = Side.values();
     private static final List<String> EVENT_WORDS = words(EVENTS);
@@ -123,7 +126,10 @@ final class ReportBatch {
         fields[at + 7] = report.tradeSeq;
         fields[at + 8] = report.event == Event.FILL ? report.fee : report.locked;
         fields[at + 9] = report.timeMicros;
-        fields[at + 10] = report.inUncross ? IN_UNCROSS : code(report.detail);
+        fields[at + 10] = report.inUncross
+                ? IN_UNCROSS
+                : report.removal == Removal.PROTECTION ? BY_PROTECTION : code(report.detail);
+        fields[at + 11] = report.event == Event.ACCEPTED ? report.lockedBase : report.levelPrice;
     }
 
     /** It is of no account and no order, so both are zero. */
@@ -135,7 +141,7 @@ final class ReportBatch {
         out.number(fields[at + 4]).empty();
         columns.price(pair, fields[at + 5]);
         (fields[at + 6] == 0 ? out.empty() : columns.quantity(pair, fields[at + 6]))
-                .empty(6)
+                .empty(8)
                 .endRow();
     }
 
@@ -167,14 +173,27 @@ final class ReportBatch {
         if (event != Event.ACCEPTED) {
             out.empty();
         } else if (side == null) {
-            out.number(amount);
+            // Only a quote's bids lock anything without a side.
+            columns.amount(pair.quote(), amount);
         } else {
             columns.amount(pair.paidAsset(side), amount);
         }
         var _ = event == Event.FILL ? columns.history(fields[at + 9]) : out.empty();
         int detail = (int) fields[at + 10];
-        out.text(detail == 0 ? "" : detail == IN_UNCROSS ? "uncross" : DETAIL_WORDS.get(detail - 1))
-                .endRow();
+        out.text(
+                switch (detail) {
+                    case 0 -> "";
+                    case IN_UNCROSS -> "uncross";
+                    case BY_PROTECTION -> "protection";
+                    default -> DETAIL_WORDS.get(detail - 1);
+                });
+        long ofQuote = fields[at + 11];
+        if (event == Event.ACCEPTED && ofQuote != 0) {
+            out.empty();
+            columns.amount(pair.base(), ofQuote).endRow();
+        } else {
+            columns.price(pair.id(), ofQuote).empty().endRow();
+        }
     }
 
     private static int code(@Nullable Enum<?> value) {

@@ -45,6 +45,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--auctions", description = "Give pairs breakers that the traffic trips, and hold auctions.")
     boolean withAuctions;
 
+    /** It is off so that a seed keeps its story (journal/quotes.md). Use it after a change to matching or to funds. */
+    @Option(names = "--quotes", description = "Have traders quote ladders too, and set their protection.")
+    boolean withQuotes;
+
     @Option(
             names = "--upgrade-from",
             paramLabel = "LIB",
@@ -70,11 +74,11 @@ public final class SimCommand implements Runnable {
         Batch batch = runs == 1 ? runOne() : runMany();
         System.out.println(batch.summary());
         if (!batch.failures().isEmpty()) {
-            throw new CommandException(
-                    batch.failures().size() + " of " + runs + " runs failed; for a trace, run: kestrel sim --seed "
-                            + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
-                            + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "")
-                            + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
+            throw new CommandException(batch.failures().size() + " of " + runs
+                    + " runs failed; for a trace, run: kestrel sim --seed "
+                    + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
+                    + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "") + (withQuotes ? " --quotes" : "")
+                    + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
         if (machines == 0
@@ -116,6 +120,9 @@ public final class SimCommand implements Runnable {
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
         if (previous != null) {
             return Run.withUpgrade(oneSeed, machines, withAuctions, previous, trace);
+        }
+        if (withQuotes) {
+            return Run.withQuotes(oneSeed, machines, withFix, withAuctions, trace);
         }
         return withAuctions
                 ? Run.withAuctions(oneSeed, machines, withFix, trace)

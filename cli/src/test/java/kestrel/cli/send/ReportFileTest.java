@@ -52,8 +52,8 @@ class ReportFileTest {
             assertThat(rows.get(1 + id))
                     .isEqualTo(id + ",7," + id
                             + (id % 1001 == 0
-                                    ? ",rejected,unknown_pair,X" + id + ",,sell,,,,,,,,"
-                                    : ",done,filled," + pair + ",9,buy,,,,,,,,"));
+                                    ? ",rejected,unknown_pair,X" + id + ",,sell,,,,,,,,,,"
+                                    : ",done,filled," + pair + ",9,buy,,,,,,,,,,"));
         }
     }
 
@@ -71,7 +71,7 @@ class ReportFileTest {
         assertThat(Files.readAllLines(file))
                 .containsExactly(
                         ReportBatch.HEADER,
-                        "5,7,3,done,filled," + LISTING.pairs().get(1).name() + ",9,buy,,,,,,,,");
+                        "5,7,3,done,filled," + LISTING.pairs().get(1).name() + ",9,buy,,,,,,,,,,");
     }
 
     @ParameterizedTest

@@ -159,6 +159,7 @@ public final class FileDump {
                                     + (trade.inUncross ? describeCross(result) : "");
                         case PHASE -> result.phase().toString();
                         case PROMPT -> "prompt answered";
+                        case LADDER -> "  " + result.ladder;
                         case RESTING -> "  resting quantity=%d released=%d".formatted(result.quantity, result.released);
                         default ->
                             "  done account=%d id=%d %s released=%d"

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import kestrel.matching.MatchingMachine;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.funds.Balance;
@@ -47,15 +50,21 @@ final class InFlight {
                     // No order needs the lock of a request that the shard has yet to start on.
                     int asset = listing.pairs().get(request.pair).paidAsset(request.side);
                     release(funds, request.account, asset, begun ? 0 : locked);
+                    release(
+                            funds,
+                            request.account,
+                            listing.pairs().get(request.pair).base(),
+                            Quotes.locked(request, Side.SELL));
                     touch(funds, request.account, request.order());
                 });
+                shards.get(shard).forEachUnreportedPull(pull -> onLadder(funds, pull));
             }
             readLedger(funds);
             funds.machine().forEachReversalLock((account, asset, units) -> release(funds, account, asset, units));
         }
     }
 
-    /** Whether funds had yet to hear of some change to this order. */
+    /** Whether funds had yet to hear of some change to this order, or to the ladder with this {@link Quotes#ladderId}. */
     boolean touches(long account, long clientOrderId) {
         return touchedOrders.find(account, clientOrderId) != NONE;
     }
@@ -114,13 +123,20 @@ final class InFlight {
                     add(funds, account, asset, units < 0 ? LOCKED : AVAILABLE, units);
                 });
                 release(funds, request.account, pair.paidAsset(request.side), results.trade.takerReleased);
-                touch(funds, trade.makerAccount, trade.makerOrder);
+                touch(
+                        funds,
+                        trade.makerAccount,
+                        results.trade.makerIsLevel ? Quotes.ladderId(pair.id()) : trade.makerOrder);
                 if (trade.inUncross) {
                     release(funds, trade.makerAccount, pair.receivedAsset(request.side), results.trade.makerReleased);
-                    touch(funds, trade.takerAccount, trade.takerOrder);
+                    touch(
+                            funds,
+                            trade.takerAccount,
+                            results.trade.takerIsLevel ? Quotes.ladderId(pair.id()) : trade.takerOrder);
                 }
             }
             case PHASE, PROMPT -> {}
+            case LADDER -> onLadder(funds, results.ladder);
             default -> {
                 int asset = listing.pairs().get(request.pair).paidAsset(results.side);
                 release(funds, results.account, asset, results.released);
@@ -129,6 +145,13 @@ final class InFlight {
                 }
             }
         }
+    }
+
+    private void onLadder(FundsReplay funds, LadderChange change) {
+        for (Side side : Side.values()) {
+            release(funds, change.account, listing.pairs().get(change.pair).paidAsset(side), change.released(side));
+        }
+        touch(funds, change.account, Quotes.ladderId(change.pair));
     }
 
     /** Funds shows as unsettled the trades that it had taken from a shard, and its own transfers and reversals, until it takes them from the ledger. */

@@ -7,6 +7,7 @@ import kestrel.matching.OpenOrder;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.funds.Balance;
 import kestrel.settlement.SettlementMachine;
 import kestrel.state.Memory;
@@ -140,8 +141,10 @@ final class Reconciliation {
     private void checkOrders() {
         for (MatchingMachine shard : states.shards) {
             findings.openOrders.add(shard.openOrders());
-            shard.forEachOrder(
-                    order -> unmatchedOrders += inFlight.touches(order.account(), order.clientOrderId()) ? 0 : 1);
+            shard.forEachOrder(order -> unmatchedOrders += inFlight.touches(
+                            order.account(), order.level() ? Quotes.ladderId(order.pair()) : order.clientOrderId())
+                    ? 0
+                    : 1);
         }
         states.funds.forEach(funds -> funds.machine().forEachOpenOrder(this::compare));
         if (unmatchedOrders != 0) {
@@ -150,13 +153,17 @@ final class Reconciliation {
     }
 
     private void compare(kestrel.protocol.funds.OpenOrder order) {
-        if (inFlight.touches(order.account(), order.clientOrderId())) {
+        if (inFlight.touches(order.account(), order.level() ? Quotes.ladderId(order.pair()) : order.clientOrderId())) {
             return;
         }
-        int shard = listing.pairs().get(order.pair()).shard();
-        OpenOrder resting = states.shards.get(shard).order(order.account(), order.clientOrderId());
+        MatchingMachine shard =
+                states.shards.get(listing.pairs().get(order.pair()).shard());
+        OpenOrder resting = order.level()
+                ? shard.level(order.account(), order.pair(), order.side(), order.price())
+                : shard.order(order.account(), order.clientOrderId());
         unmatchedOrders -= resting == null ? 0 : 1;
         if (resting == null
+                || resting.clientOrderId() != order.clientOrderId()
                 || resting.pair() != order.pair()
                 || resting.side() != order.side()
                 || resting.price() != order.price()

@@ -36,6 +36,8 @@ final class SequencedEntries implements Entries {
                 check(results.request.pair, results.pairSeq);
             } else if (kind == LaneRecord.PHASE) {
                 check(results.phase().pair(), results.phase().pairSeq());
+            } else if (kind == LaneRecord.LADDER && results.isUnrequested()) {
+                check(results.ladder.pair, results.ladder.pairSeq);
             }
         }
         return true;

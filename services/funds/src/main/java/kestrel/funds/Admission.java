@@ -9,6 +9,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -48,6 +49,7 @@ final class Admission {
     private final Capacity capacity;
     private final Throttles throttles;
     private final Sweeps sweeps;
+    private final QuoteAdmission quotes;
 
     Admission(
             FundsState state,
@@ -68,6 +70,7 @@ final class Admission {
         this.recorder = recorder;
         this.outbox = outbox;
         this.capacity = capacity;
+        quotes = new QuoteAdmission(state, this, recorder, capacity);
     }
 
     void count(Attachment from, int requests) {
@@ -126,6 +129,9 @@ final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
+        if (request.isOfLadder()) {
+            return TermsCheck.judgeForLadder(request, state.pair(request.pair));
+        }
         Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
         if (fault == null && !request.isPlain()) {
             fault = TermsCheck.faultInOptions(request);
@@ -171,6 +177,8 @@ final class Admission {
         }
         if (request.action == Action.NEW) {
             return decideOrder(from, request, pair, pastBarrier);
+        } else if (request.isOfLadder()) {
+            return quotes.decide(from, request, pair, pastBarrier);
         }
         boolean isReplace = request.action == Action.REPLACE;
         int target = state.subjectOf(request);
@@ -208,7 +216,10 @@ final class Admission {
     private @Nullable Reason whyTooLate(Attachment from, Request request) {
         long validUntil = request.options.validUntil();
         boolean isStale = validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil;
-        return isStale ? Reason.STALE : receipts.whyTooLate(from, request);
+        if (isStale && request.action == Action.QUOTE) {
+            Quotes.failIfPlacing(request, Reason.STALE);
+        }
+        return isStale && request.action != Action.QUOTE ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
     /**
@@ -221,7 +232,7 @@ final class Admission {
                 && context.doubtMicros() == 0
                 && !removals.hasOverdue()
                 && !OrderShares.isCounted(
-                        state.orders.size() + (long) requests, capacity.limits().openOrders())
+                        state.places() + (long) requests, capacity.limits().openOrders())
                 && capacity.books().isAmpleFor(requests, state)
                 && state.balances.size() < capacity.limits().balances();
     }
@@ -231,7 +242,9 @@ final class Admission {
      * once, with the same bytes. Otherwise it has no effect and returns false, and so never has to say why.
      */
     boolean acceptIfPlain(Attachment from, Envelope sender, Request request, int likelySubject) {
-        if (!request.isPlain() || request.action == Action.MASS_CANCEL || fault(sender, request) != null) {
+        if (!request.isPlain()
+                || request.action.ordinal() > Action.REPLACE.ordinal()
+                || fault(sender, request) != null) {
             return false;
         }
         Pair pair = state.pair(request.pair);
@@ -275,7 +288,7 @@ final class Admission {
         return request.locked == 0 || request.locked <= state.balances.available(state.orders.balance(target));
     }
 
-    private boolean hasTooManyOrders(Attachment from, Request order) {
+    boolean hasTooManyOrders(Attachment from, Request order) {
         return from.openOrders != 0
                 && order.tif.canRest()
                 && state.stakes.hasOrders(
@@ -302,7 +315,7 @@ final class Admission {
     }
 
     /** For a rejection that depends on the moment, and that a repeat must therefore be told of. */
-    private Verdict reject(Attachment from, Request request, Reason reason) {
+    Verdict reject(Attachment from, Request request, Reason reason) {
         return answerDenied(from, request, receipts.keepRejection(from.throttle, request, reason));
     }
 
@@ -326,7 +339,7 @@ final class Admission {
             return Reason.AT_CAPACITY;
         }
         long backlog = state.lanes.backlog(shard);
-        if (request.action == Action.CANCEL) {
+        if (request.cancels()) {
             return backlog >= 2L * capacity.limits().shardBacklog() ? Reason.OVERLOADED : null;
         }
         if (!context.isShardLive(shard)) {
@@ -354,11 +367,11 @@ final class Admission {
     }
 
     /** A fill cannot be refused, so the balance that it would open counts now. */
-    private boolean hasRoomFor(Throttle key, Request order) {
+    boolean hasRoomFor(Throttle key, Request order) {
         int shard = state.pair(order.pair).shard();
         BookRoom books = capacity.books();
         return state.shares.allowsOrder(
-                        key.keyTag, state.orders.size(), capacity.limits().openOrders())
+                        key.keyTag, state.places(), capacity.limits().openOrders())
                 && (!order.tif.canRest()
                         || (books.allowsKey(shard, key.keyTag, state)
                                 && books.allowsOrder(shard, isNoted(order), state)))
@@ -370,6 +383,9 @@ final class Admission {
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */
     int reserveFor(Request request) {
+        if (request.isPull()) {
+            return quotes.reserveFor(request);
+        }
         int target = request.action == Action.CANCEL ? state.orders.findTarget(request) : NONE;
         return target == NONE || state.orders.isReserveUsed(target) ? NONE : target;
     }
@@ -416,18 +432,22 @@ final class Admission {
     }
 
     private Verdict acceptOrder(Attachment from, Request order, Pair pair, int balance, long reach) {
-        boolean counted =
-                OrderShares.isCounted(state.orders.size(), capacity.limits().openOrders())
-                        || capacity.books().isCounted(pair.shard(), state)
-                        || (isNoted(order)
-                                && OrderShares.isCounted(
-                                        state.notes.size(), capacity.limits().notedOrders()));
+        boolean counted = isCounted(order, pair);
         Verdict accepted = accept(from, order, balance);
         if (counted) {
             recorder.charge(state.orders.find(order.account, order.clientOrderId), from.throttle.keyTag);
         }
         sweeps.onSent(from.throttle.keyTag, order, reach);
         return accepted;
+    }
+
+    /** Whether room is so scarce that the order is charged to its key. */
+    boolean isCounted(Request order, Pair pair) {
+        return OrderShares.isCounted(state.places(), capacity.limits().openOrders())
+                || capacity.books().isCounted(pair.shard(), state)
+                || (isNoted(order)
+                        && OrderShares.isCounted(
+                                state.notes.size(), capacity.limits().notedOrders()));
     }
 
     private static boolean isNoted(Request request) {
@@ -481,7 +501,7 @@ final class Admission {
         return pastBarrier ? reject(from, request, Reason.INSUFFICIENT_FUNDS) : Verdict.WAIT_FOR_MONEY;
     }
 
-    private Verdict accept(Attachment from, Request request, int subject) {
+    Verdict accept(Attachment from, Request request, int subject) {
         receipts.onAccepted(from, request);
         record(from, request, subject);
         return Verdict.ACCEPTED;

@@ -86,12 +86,12 @@ final class BookRoom {
 
     /** Whether so many more plain orders would all be allowed on any shard, and none be charged to its key. */
     boolean isAmpleFor(int orders, FundsState state) {
-        long bytes = bytes(state.orders.size() + orders + 1L, state.notes.size() + 1L);
+        long bytes = bytes(state.places() + orders + 1L, state.notes.size() + 1L);
         return bytes <= leastUnusedBytes && !OrderShares.isCounted(bytes, leastBytes);
     }
 
     private boolean mayBeCounted(FundsState state) {
-        return OrderShares.isCounted(bytes(state.orders.size(), state.notes.size()), leastBytes);
+        return OrderShares.isCounted(bytes(state.places(), state.notes.size()), leastBytes);
     }
 
     private Stream<Part> holdersOf(int shard) {
@@ -100,7 +100,7 @@ final class BookRoom {
 
     /** A {@code noted} order is tracked or expires. */
     boolean allowsOrder(int shard, boolean noted, FundsState state) {
-        if (bytes(state.orders.size() + 1L, state.notes.size() + 1L) > leastUnusedBytes) {
+        if (bytes(state.places() + 1L, state.notes.size() + 1L) > leastUnusedBytes) {
             for (Part part : parts) {
                 if (!part.allows(shard, noted, state)) {
                     return false;

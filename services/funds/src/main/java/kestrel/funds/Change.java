@@ -138,7 +138,11 @@ enum Change {
     /** Shard, whose slice holds a prompt. */
     PROMPTED(1),
     /** Pair, its phase, the end of its pause or zero. */
-    PHASE_NOTED(3);
+    PHASE_NOTED(3),
+    /** A shard's {@link kestrel.protocol.LadderChange}, without the levels that ended. */
+    LADDER_CHANGED(0),
+    /** A ladder's stand-in, the level's side and price, the trade's price, lots, fee. */
+    LEVEL_FILLED(6);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

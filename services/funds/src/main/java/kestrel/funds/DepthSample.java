@@ -98,7 +98,7 @@ final class DepthSample {
         samples.clear();
         // The clock's nanoseconds choose the slots, so that no client can place its orders between them.
         for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.canRest(slot)) {
+            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
                 Side side = orders.side(slot);
                 long lots = Math.clamp(orders.openLots(slot), 1, Long.MAX_VALUE - 1);
                 samples.add(new Sample(book(orders.pair(slot), side), rank(side, orders.price(slot)), lots));

@@ -14,6 +14,10 @@ final class Effect {
     enum Kind {
         /** An order, the asset that it receives, the fee, its seat; then price, lots, stamp and trade sequence number. */
         FILL,
+        /** The pair, the account, the level's price as the id, and the fee; then its side, and the trade's price and lots. */
+        LEVEL_FILL,
+        /** Only a tail: the result of a {@link kestrel.protocol.LadderChange}. */
+        LADDER,
         /** An asset and units, of another partition's account's fee. */
         FEE,
         /** An order and units. */

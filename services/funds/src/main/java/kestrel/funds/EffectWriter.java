@@ -101,6 +101,7 @@ final class EffectWriter implements FeedbackReducer {
                 case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
                 case DONE -> onDone(request);
                 case PROMPT -> ownRequests += count(Listing.FEE_ACCOUNT);
+                case LADDER -> onLadder();
                 case PHASE -> onPhase(results.phase());
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
             }
@@ -217,14 +218,19 @@ final class EffectWriter implements FeedbackReducer {
     private void onTrade(Request taker, Trade trade, long stamp) {
         onFill(trade.makerAccount, trade.makerOrder, taker.side.opposite(), trade.makerFee, stamp);
         onFill(taker.account, taker.order(), taker.side, trade.takerFee, stamp);
-        onRelease(taker.account, taker.order(), trade.takerReleased);
-        if (trade.inUncross) {
+        // A level's fill releases what it has saved.
+        if (!trade.takerIsLevel) {
+            onRelease(taker.account, taker.order(), trade.takerReleased);
+        }
+        if (trade.inUncross && !trade.makerIsLevel) {
             onRelease(trade.makerAccount, trade.makerOrder, trade.makerReleased);
         }
     }
 
     private void onFill(long account, long clientOrderId, Side side, long fee, long stamp) {
-        if (owns(account)) {
+        if (owns(account) && (side == results.request.side ? results.trade.takerIsLevel : results.trade.makerIsLevel)) {
+            onLevelFill(account, side, fee);
+        } else if (owns(account)) {
             int effect = write(Kind.FILL, pair().receivedAsset(side), account, clientOrderId, fee);
             int seat = side == results.request.side ? Effect.TAKER : Effect.MAKER;
             seatedAccounts[seat] = account;
@@ -237,6 +243,21 @@ final class EffectWriter implements FeedbackReducer {
         }
     }
 
+    private void onLevelFill(long account, Side side, long fee) {
+        Trade trade = results.trade;
+        long levelPrice = side == results.request.side ? results.request.price : trade.makerPrice();
+        int effect = write(Kind.LEVEL_FILL, results.request.pair, account, levelPrice, fee);
+        Effect.endTail(out.code(side).i64(trade.price).i64(trade.quantity), effect);
+    }
+
+    private void onLadder() {
+        if (owns(results.ladder.account)) {
+            int effect = write(Kind.LADDER, 0, 0, 0, 0);
+            results.ladder.writeResult(out);
+            Effect.endTail(out, effect);
+        }
+    }
+
     private void onRelease(long account, long clientOrderId, long units) {
         if (units != 0 && owns(account)) {
             int effect = write(Kind.RELEASE, 0, account, clientOrderId, units);
@@ -245,7 +266,7 @@ final class EffectWriter implements FeedbackReducer {
     }
 
     private void onDone(Request request) {
-        if (!owns(results.account)) {
+        if (!owns(results.account) || results.endsLevel()) {
             return;
         }
         if (results.visitedInVain > 0) {

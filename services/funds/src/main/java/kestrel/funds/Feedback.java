@@ -7,6 +7,7 @@ import kestrel.funds.calls.ReversalSteps;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Phase;
+import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RoomStep;
@@ -83,7 +84,7 @@ final class Feedback {
                 yield 0;
             }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
-            case FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
+            case LEVEL_FILL, LADDER, FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
         };
     }
 
@@ -94,6 +95,8 @@ final class Feedback {
     private void make() {
         switch (effect.kind()) {
             case FILL -> fill(findOrder(), effect.tail(tail));
+            case LEVEL_FILL -> fillLevel(effect.tail(tail));
+            case LADDER -> recorder.changeLadder(effect.tail(tail));
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
             case END -> recorder.end(order(), effect.units());
@@ -131,6 +134,13 @@ final class Feedback {
             boolean maker = effect.seat() == Effect.MAKER;
             recorder.noteFill(order, Stamp.micros(terms.i64()), terms.i64(), maker, price, lots, effect.units());
         }
+    }
+
+    private void fillLevel(Decoder terms) {
+        int standIn = state.quotes.standIn(effect.account(), effect.subject());
+        Invariant.check(standIn != NONE, "a level that trades has a ladder");
+        recorder.fillLevel(
+                standIn, terms.flag() ? Side.SELL : Side.BUY, effect.id(), terms.i64(), terms.i64(), effect.units());
     }
 
     private void endTracked(int order, Decoder terms) {

@@ -109,7 +109,7 @@ public final class FundsMachine implements ReplicatedMachine {
     public void forEachOpenOrder(Consumer<OpenOrder> consumer) {
         for (int slot = 1; slot < state.orders.slotLimit(); slot++) {
             if (state.isResting(slot)) {
-                consumer.accept(state.describe(slot));
+                state.list(slot, consumer);
             }
         }
     }

@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
@@ -12,6 +13,7 @@ import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.Freezes;
 import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
+import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Lanes;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PairPhases;
@@ -81,6 +83,7 @@ public final class FundsState {
     public final Reopening reopening;
     public final Restrictions restrictions;
     public final PairPhases phases;
+    final QuoteState quotes;
     final OrderNotes notes;
     final PartFills partFills;
     public final Receipts receipts;
@@ -121,7 +124,7 @@ public final class FundsState {
         balances = new Balances(memory);
         orders = new Orders(memory);
         stakes = new Stakes(memory, balances, rules);
-        shares = new OrderShares(memory);
+        shares = new OrderShares(memory, orders);
         sessions = new Sessions(memory);
         batches = new TransferBatches(memory, rules);
         lanes = new Lanes(memory, rules);
@@ -143,6 +146,7 @@ public final class FundsState {
         tapes = new Tapes(memory);
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
+        quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
         actsFor = partition;
     }
 
@@ -218,7 +222,12 @@ public final class FundsState {
                 && owns(orders.account(order));
     }
 
-    /** Those in flight included. */
+    /** The open orders as the venue's capacity counts them: see {@link Orders#places}. */
+    int places() {
+        return orders.size() + quotes.ladders.size() * (Ladders.PLACES - 1);
+    }
+
+    /** As {@link #places}, of one shard. Those in flight are included. */
     int ordersOn(int shard) {
         return orderCounts[shard];
     }
@@ -258,7 +267,7 @@ public final class FundsState {
             noteCounts = new int[listing.shards()];
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
-                    orderCounts[pairOf(order).shard()]++;
+                    orderCounts[pairOf(order).shard()] += orders.places(order);
                     noteCounts[pairOf(order).shard()] += orders.hasNote(order) ? 1 : 0;
                     shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
@@ -311,7 +320,7 @@ public final class FundsState {
         return switch (request.action) {
             case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side), likely);
             case REPLACE, REMOVE -> orders.findTarget(request.account, request.target, request.pair, likely);
-            case CANCEL, MASS_CANCEL -> NONE;
+            case CANCEL, MASS_CANCEL, QUOTE, PROTECT -> NONE;
         };
     }
 
@@ -322,13 +331,16 @@ public final class FundsState {
         int order = NONE;
         if (request.action == Action.NEW) {
             balances.lock(subject, request.locked);
-            int stake = stakes.addOrder(request.account, subject, shard);
-            orderCounts[shard]++;
-            order = orders.add(request, subject, stake, ticket, keyNumbers.ofSession(Sessions.slotOf(request.session)));
+            order = addOrder(request, subject, ticket);
         } else if (request.action == Action.REMOVE) {
             orders.startRemoving(subject);
             dropExpiry(subject);
+            if (orders.isLadder(subject)) {
+                quotes.onPulling(request.account, request.pair);
+            }
             return NONE;
+        } else if (request.isOfLadder()) {
+            order = quotes.accept(request, ticket);
         } else if (subject != NONE) {
             orders.startReplace(subject, request);
             if (request.locked > 0) {
@@ -344,12 +356,33 @@ public final class FundsState {
         return order;
     }
 
+    int addOrder(Request request, int balance, long ticket) {
+        int shard = pair(request.pair).shard();
+        int order = orders.add(
+                request, balance, stakes.addOrder(request.account, balance, shard), ticket, keyNumberOf(request));
+        orderCounts[shard] += request.clientOrderId < 0 ? Ladders.PLACES : 1;
+        return order;
+    }
+
+    int keyNumberOf(Request request) {
+        return keyNumbers.ofSession(Sessions.slotOf(request.session));
+    }
+
     void notePhase(int pair, Phase phase, long pauseEndMicros) {
         phases.set(pair, phase, pauseEndMicros, Objects.requireNonNull(venue).version());
     }
 
     void charge(int order, long keyTag) {
         shares.charge(order, keyTag, pairOf(order).shard(), orders.hasNote(order));
+    }
+
+    /** As listings show it: an order itself, or each level of a ladder. */
+    public void list(int order, Consumer<OpenOrder> rows) {
+        if (orders.isLadder(order)) {
+            quotes.ladders.forEachLevel(quotes.ladderOf(order), rows);
+        } else {
+            rows.accept(describe(order));
+        }
     }
 
     public OpenOrder describe(int order) {
@@ -418,11 +451,16 @@ public final class FundsState {
         Side side = orders.side(order);
         int balance = orders.balance(order);
         long account = orders.account(order);
-        long paid = pair.paid(side, price, lots);
         orders.fill(order, lots);
         if (orders.mayFillMore(order) && rules.keepTotals()) {
             partFills.addFill(account, orders.clientOrderId(order), orders.filledLots(order) - lots, price, lots);
         }
+        trade(account, balance, pair, side, price, lots, fee);
+    }
+
+    /** The money of a fill, which the balance pays out of its lock. */
+    void trade(long account, int balance, Pair pair, Side side, long price, long lots, long fee) {
+        long paid = pair.paid(side, price, lots);
         balances.pay(balance, paid);
         lanes.addUnsettled(pair.shard(), balance, -paid);
         move(pair.shard(), balances.open(account, pair.receivedAsset(side)), pair.received(side, price, lots) - fee);
@@ -467,7 +505,10 @@ public final class FundsState {
             receipts.earlierNotes.onOrderEnded(order);
         }
         stakes.dropOrder(account, balance, stake);
-        orderCounts[shard]--;
+        orderCounts[shard] -= orders.places(order);
+        if (orders.isLadder(order)) {
+            quotes.onEnded(order);
+        }
         orders.remove(order);
     }
 

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.funds.tables.Orders;
 import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -32,7 +33,10 @@ final class OrderShares {
 
     private int keyCount = LEAST_KEYS;
 
-    OrderShares(Memory memory) {
+    private final Orders orders;
+
+    OrderShares(Memory memory, Orders orders) {
+        this.orders = orders;
         keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
         owners = memory.addedIn(Rulebook.V0_3).newArray();
     }
@@ -68,26 +72,26 @@ final class OrderShares {
 
     void charge(int order, long keyTag, int shard, boolean noted) {
         int key = keys.findOrInsert(keyTag, 0);
-        keys.add(key, ORDERS, 1);
+        keys.add(key, ORDERS, orders.places(order));
         keys.add(key, NOTES, noted ? 1 : 0);
         owners.set(order, key);
-        addBytes(key, shard, noted, 1);
+        addBytes(key, shard, noted, orders.places(order));
     }
 
     void recount(int order, int shard, boolean noted) {
         int key = ownerOf(order);
         if (key != NONE) {
-            addBytes(key, shard, noted, 1);
+            addBytes(key, shard, noted, orders.places(order));
         }
     }
 
     void onEnded(int order, int shard, boolean noted) {
         int key = ownerOf(order);
         if (key != NONE) {
-            addBytes(key, shard, noted, -1);
+            addBytes(key, shard, noted, -orders.places(order));
             owners.set(order, NONE);
             keys.add(key, NOTES, noted ? -1 : 0);
-            if (keys.add(key, ORDERS, -1) == 0) {
+            if (keys.add(key, ORDERS, -orders.places(order)) == 0) {
                 keys.remove(key);
             }
         }
@@ -97,9 +101,9 @@ final class OrderShares {
         return keys.size() == 0 ? NONE : (int) owners.get(order);
     }
 
-    private void addBytes(int key, int shard, boolean noted, int orders) {
+    private void addBytes(int key, int shard, boolean noted, int places) {
         long at = onShard(key, shard);
-        long bytes = shardBytes.get(at) + orders * BookRoom.bytes(1, noted ? 1 : 0);
+        long bytes = shardBytes.get(at) + places * BookRoom.bytes(1, noted ? 1 : 0);
         if (bytes == 0) {
             shardBytes.remove(at);
         } else {

@@ -7,6 +7,7 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
@@ -15,6 +16,7 @@ import kestrel.protocol.Phase;
 import kestrel.protocol.Prompt;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
@@ -22,6 +24,7 @@ import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch.Digest;
 import kestrel.state.LeaderContext;
+import kestrel.state.RecordTable;
 
 /** The leader's only way to change the state: each method makes one {@link Change} and writes it to the open batch. */
 public final class Recorder {
@@ -34,6 +37,7 @@ public final class Recorder {
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
+    private final LadderChange ladderChange = new LadderChange();
 
     // The last record, if it ends in a count that the next change of the same kind could raise.
     private int runEnd = NO_RUN;
@@ -355,6 +359,30 @@ public final class Recorder {
         Change.FILLED.start(body).varint(order).varint(price).varint(lots).varint(fee);
         finder.onChanging(order);
         state.fill(order, price, lots, fee);
+    }
+
+    void fillLevel(int standIn, Side side, long levelPrice, long price, long lots, long fee) {
+        Change.LEVEL_FILLED.start(body).varint(standIn).code(side).varint(levelPrice);
+        body.varint(price).varint(lots).varint(fee);
+        finder.onChanging(standIn);
+        state.quotes.fill(standIn, side, levelPrice, price, lots, fee);
+        endLadderIfOver(standIn);
+    }
+
+    void changeLadder(Decoder result) {
+        Change.LADDER_CHANGED.start(body).raw(result.array(), result.offset(), result.remaining());
+        int standIn = state.quotes.standIn(ladderChange.readResult(result).account, ladderChange.pair);
+        if (standIn != RecordTable.NONE) {
+            finder.onChanging(standIn);
+        }
+        state.quotes.apply(ladderChange);
+        endLadderIfOver(standIn);
+    }
+
+    private void endLadderIfOver(int standIn) {
+        if (standIn != RecordTable.NONE && state.quotes.ladders.isOver(state.quotes.ladderOf(standIn))) {
+            end(standIn, 0);
+        }
     }
 
     void collectFee(int shard, int asset, long units) {

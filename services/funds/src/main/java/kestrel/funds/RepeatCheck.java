@@ -182,6 +182,7 @@ final class RepeatCheck {
         }
         // A target that funds does not know may be on its way.
         if (request.action != Action.NEW
+                && !request.isOfLadder()
                 && state.orders.findTarget(request) == RecordTable.NONE
                 && receipts.lookUp(request.account, request.target) == null
                 && !wasMissed(request)) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import kestrel.funds.tables.EarlierResendNotes.Sending;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Outcome;
@@ -15,6 +16,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
+import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.Venue;
@@ -28,6 +30,7 @@ final class Replayer {
     private static final Reason[] REASONS = Reason.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
+    private static final Side[] SIDES = Side.values();
     private static final int MAX_DENIED = 1 << 24;
 
     private final FundsState state;
@@ -38,6 +41,7 @@ final class Replayer {
 
     private @Nullable RevocationCheck revocations;
     private long resultStamp;
+    private final LadderChange ladderChange = new LadderChange();
 
     // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
     private final Change[] changes = new Change[Lookahead.GROUP];
@@ -113,6 +117,10 @@ final class Replayer {
                 flush();
                 state.rename(in.count(), RequestOptions.readLabel(in));
             }
+            case LADDER_CHANGED -> {
+                flush();
+                state.quotes.apply(ladderChange.readResult(in));
+            }
             case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
             default -> readNumbers(change, in);
         }
@@ -184,6 +192,7 @@ final class Replayer {
             case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.fill(count(), number(), number(), number());
+            case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
             case FEE_COLLECTED -> state.collectFee(count(), count(), number());
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
@@ -247,7 +256,7 @@ final class Replayer {
             case TAPE_REMOVED -> state.tapes.remove(count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }

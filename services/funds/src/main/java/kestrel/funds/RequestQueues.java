@@ -247,7 +247,7 @@ public final class RequestQueues {
 
         void route(Attachment from, Request request) {
             if (line.isEmpty()
-                    || (request.action == Action.CANCEL
+                    || ((request.action == Action.CANCEL || request.isPull())
                             && !senders.contains(from)
                             && !newOrders.containsKey(request.target))) {
                 barrier = line.isEmpty() ? null : barrier;

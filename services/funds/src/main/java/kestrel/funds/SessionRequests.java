@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import kestrel.funds.calls.KeyOrders;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.funds.Call;
@@ -294,6 +295,9 @@ public final class SessionRequests {
             fault = Reason.REPEATED;
         }
         request.pastRate = fault == null && !from.throttle.admits(request);
+        if (request.pastRate && request.placesLevels()) {
+            request.pastRate = !from.throttle.admits(Quotes.fail(request, Reason.RATE_LIMITED));
+        }
         if (request.pastRate && admission.reserveFor(request) == NONE) {
             fault = Reason.RATE_LIMITED;
         }

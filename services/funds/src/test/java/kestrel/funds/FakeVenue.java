@@ -271,7 +271,9 @@ final class FakeVenue {
                 order.pair(),
                 order.side(),
                 new OrderState("", order.price(), order.total(), order.total() - order.open(), 0),
-                0))));
+                0,
+                0,
+                order.level()))));
         List<OpenOrder> open = new ArrayList<>();
         groups.forEach(group -> group.machine().forEachOpenOrder(open::add));
         assertThat(open)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
@@ -29,7 +30,7 @@ import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Transferred.Failure;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trades at random while stages lag, replies get lost and leaders die, and then checks what every client was told. */
 @Tag("slow")
@@ -39,11 +40,11 @@ class RandomTradingTest {
     private static final int ACCOUNTS = 6;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void everyAnswerAndBalanceAgreesWithTheLogs(int partitions) {
+    @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+    void everyAnswerAndBalanceAgreesWithTheLogs(int partitions, boolean quotes) {
         for (long seed = 1; seed <= SEEDS; seed++) {
             try {
-                new Run(partitions, seed).run();
+                new Run(partitions, seed, quotes).run();
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed, e);
             }
@@ -62,7 +63,10 @@ class RandomTradingTest {
         private long nextId = 1;
         private int readsChecked;
 
-        Run(int partitions, long seed) {
+        private final boolean quotes;
+
+        Run(int partitions, long seed, boolean quotes) {
+            this.quotes = quotes;
             this.partitions = partitions;
             random = new SplittableRandom(seed);
             venue = new FakeVenue(partitions, Limits.DEFAULT);
@@ -159,6 +163,9 @@ class RandomTradingTest {
             long id = random.nextInt(25) == 0 ? Math.max(1, nextId - random.nextInt(40)) : nextId++;
             long price = 18L + random.nextInt(5);
             long quantity = 1L + random.nextInt(random.nextInt(20) == 0 ? 200 : 12);
+            if (quotes && random.nextBoolean()) {
+                return ofMaker(1L + random.nextInt(ACCOUNTS), id, price, quantity);
+            }
             int dice = random.nextInt(100);
             if (dice < 50 && !orders.isEmpty()) {
                 Request target = orders.get(Math.max(0, orders.size() - 1 - random.nextInt(15)));
@@ -175,6 +182,17 @@ class RandomTradingTest {
                     : new Request().market(account, id, random.nextInt(3), side, quantity, random.nextInt(3) * 90L);
             orders.add(order);
             return order;
+        }
+
+        private Request ofMaker(long account, long id, long middle, long lots) {
+            if (random.nextInt(5) == 0) {
+                return new Request().protect(account, id, random.nextInt(3), lots, 1L + random.nextInt(500));
+            }
+            Ladder.Builder levels = Ladder.builder();
+            for (int step = random.nextInt(4); step > 0; step--) {
+                levels.bid(middle - step, 1 + random.nextLong(lots)).ask(middle + step, 1 + random.nextLong(lots));
+            }
+            return new Request().quote(account, id, random.nextInt(3), levels.build());
         }
 
         private FakeClient clientOf(long account) {

@@ -20,7 +20,12 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
     private static final int SLOTS = 2048;
     private static final Side[] SIDES = Side.values();
 
-    public record Order(long account, long id, int pair, Side side, long price, long open) {}
+    public record Order(long account, long id, int pair, Side side, long price, long open) {
+        /** A quote's level has no id of its own. */
+        public boolean isLevel() {
+            return id < 0;
+        }
+    }
 
     public record Sequence(int pair, long pairSeq, Phase phase, long pauseEndMicros, long referencePrice) {
         private static void write(MatchingMachine machine, int pair, Encoder out) {

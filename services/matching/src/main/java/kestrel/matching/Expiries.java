@@ -3,6 +3,7 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -64,6 +65,10 @@ final class Expiries {
 
     /** Ends those that the request could meet. Returns false if the entry is full before that is done. */
     boolean clearWayFor(Request request) {
+        if (request.isOfLadder()) {
+            return !request.placesLevels()
+                    || (clearFront(request.pair, Side.BUY) && clearFront(request.pair, Side.SELL));
+        }
         if (request.action != Action.NEW) {
             int target = books.find(request.account, request.target);
             boolean endsItself = request.action == Action.REMOVE && request.removal == Removal.EXPIRY_TIMER;
@@ -72,6 +77,27 @@ final class Expiries {
             }
         }
         return request.cancels() || clearBookFor(request);
+    }
+
+    /** A level asks only whether it reaches the best order. */
+    private boolean clearFront(int pair, Side side) {
+        int order = books.first(pair, side);
+        // The levels ahead may be those that the quote replaces.
+        for (int levels = 0; order != NONE && levels <= Ladder.MAX_LEVELS; ) {
+            int behind = books.behind(order);
+            if (isDue(order)) {
+                end(order);
+                if (budget.isSpent()) {
+                    return false;
+                }
+            } else if (matcher.resting.isLevel(order)) {
+                levels++;
+            } else {
+                break;
+            }
+            order = behind;
+        }
+        return true;
     }
 
     private boolean clearBookFor(Request request) {
@@ -95,7 +121,10 @@ final class Expiries {
                 }
             } else {
                 live++;
-                wanted -= books.account(order) == request.account ? 0 : books.open(order);
+                // A level may be pulled before the request gets to it.
+                wanted -= books.account(order) == request.account || matcher.resting.isLevel(order)
+                        ? 0
+                        : books.open(order);
             }
             order = behind;
         }

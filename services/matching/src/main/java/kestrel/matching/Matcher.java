@@ -6,9 +6,12 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange.Cause;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SelfTrade;
@@ -32,6 +35,8 @@ final class Matcher {
     /** In a snapshot, in place of the flag for {@link #cutShort}. */
     private static final int WITHHELD = 2;
 
+    private static final int ONLY_PULLS_LEFT = 3;
+
     private final PairRegistry pairs;
     private final Books books;
     private final Extras extras;
@@ -43,6 +48,8 @@ final class Matcher {
     private final WorkBudget budget;
     private final ResultWriter results;
     private final Trade trade = new Trade();
+    private final Quoting quoting;
+    private final MakerProtection protection;
     final RestingOrders resting;
 
     // The order being matched, and what it has left. They mean nothing between requests.
@@ -59,6 +66,8 @@ final class Matcher {
 
     /** Whether it has had no event yet, either. It is then left out of the log until it has, so no reader meets it without one. */
     private boolean withheld;
+    /** Whether it has had all its events, and only waits for the pulls that it caused to be logged. */
+    private boolean onlyPullsLeft;
 
     /** The latest state of the request's order, if that is tracked, until the request ends. */
     private @Nullable OrderState reported;
@@ -75,6 +84,9 @@ final class Matcher {
             PairRegistry pairs,
             Books books,
             Extras extras,
+            RestingOrders resting,
+            Quoting quoting,
+            MakerProtection protection,
             PriceLimits limits,
             Breakers breakers,
             Phases phases,
@@ -92,7 +104,9 @@ final class Matcher {
         this.phases = phases;
         this.overlap = overlap;
         this.results = results;
-        resting = new RestingOrders(books, extras, rules);
+        this.resting = resting;
+        this.quoting = quoting;
+        this.protection = protection;
     }
 
     /** Sets the logical time of the requests that follow. */
@@ -119,13 +133,18 @@ final class Matcher {
         Pair pair = pairs.get(request.pair);
         int target = request.action == Action.NEW ? NONE : target(request);
         stateWanted = !request.isPlain() && request.options.isTracked();
-        boolean inVain = request.action == Action.REMOVE && target == NONE;
+        boolean inVain = request.action == Action.REMOVE && target == NONE && !removesLevels(request);
         results.request(request, inVain ? 0 : pairs.nextPairSeq(request.pair));
         switch (request.action) {
             case NEW -> place(pair, request);
             case CANCEL -> endRequest(request, takeOff(pair, target, Outcome.CANCELLED, 0));
             case REPLACE -> endRequest(request, replace(pair, request, target));
-            case REMOVE -> takeOff(pair, target, request.removal.outcome(), 0);
+            case REMOVE -> remove(pair, request, target);
+            case QUOTE -> quote(pair, request, false);
+            case PROTECT -> {
+                protection.set(pair, request);
+                endRequest(request, Outcome.APPLIED);
+            }
             case MASS_CANCEL -> throw Invariant.broken("a shard gets a mass cancel as removals");
         }
         if (reported != null) {
@@ -133,8 +152,20 @@ final class Matcher {
         }
         if (cutShort) {
             withheld = results.withdrawRequest();
-        } else if (pair.protection().breaker().isOn()) {
+        } else {
+            reportAftermath(pair);
+        }
+    }
+
+    /** What a request's trades have set off follows its last event. */
+    private void reportAftermath(Pair pair) {
+        if (pair.protection().breaker().isOn()) {
             phases.reportAnyTrip(pair.id());
+        }
+        if (!protection.reportPulls()) {
+            cutShort = true;
+            onlyPullsLeft = true;
+            lockedUnits = 0;
         }
     }
 
@@ -146,6 +177,21 @@ final class Matcher {
         } else {
             results.continued(request, pairs.lastPairSeq(request.pair));
         }
+        if (onlyPullsLeft) {
+            onlyPullsLeft = false;
+        } else if (request.action == Action.QUOTE) {
+            quote(pairs.get(request.pair), request, true);
+        } else {
+            resumeOrder(request);
+        }
+        reported = null;
+        withheld = withheld && cutShort && results.withdrawRequest();
+        if (!cutShort) {
+            reportAftermath(pairs.get(request.pair));
+        }
+    }
+
+    private void resumeOrder(Request request) {
         // A fok cannot stop halfway, and was only begun if nothing that it needs later can expire.
         boolean watchesExpiries = rules.expireBetweenPieces() && !isFok(request);
         if (watchesExpiries && extras.isDue(request.account, request.order(), traits, nowMicros)) {
@@ -158,15 +204,10 @@ final class Matcher {
         if (request.action == Action.REPLACE) {
             endRequest(request, applied(request));
         }
-        reported = null;
-        withheld = withheld && cutShort && results.withdrawRequest();
-        if (!cutShort) {
-            phases.reportAnyTrip(request.pair);
-        }
     }
 
     void save(Encoder out) {
-        out.u8(withheld ? WITHHELD : cutShort ? 1 : 0);
+        out.u8(onlyPullsLeft ? ONLY_PULLS_LEFT : withheld ? WITHHELD : cutShort ? 1 : 0);
         if (cutShort) {
             out.varint(traits).varint(openLots).varint(lockedUnits);
             out.varint(limit).varint(collar).varint(trades).varint(ownOrders);
@@ -177,6 +218,7 @@ final class Matcher {
         int stage = in.u8();
         cutShort = stage != 0;
         withheld = stage == WITHHELD;
+        onlyPullsLeft = stage == ONLY_PULLS_LEFT;
         if (cutShort) {
             traits = in.count();
             openLots = in.varint();
@@ -210,6 +252,37 @@ final class Matcher {
         } else {
             match(pair, request);
         }
+    }
+
+    private void quote(Pair pair, Request quote, boolean goesOn) {
+        Outcome outcome = Quotes.verdict(quote);
+        Ladder asked = outcome == null ? Ladder.of(quote) : Ladder.EMPTY;
+        if (asked.isEmpty()) {
+            if (outcome != Outcome.TOO_LATE && quoting.hasLevels(quote.account, pair.id())) {
+                results.ladder(quoting.pull(Cause.REQUEST, quote.account, pair));
+            }
+        } else if (protection.hasTripped(quote.account, pair)) {
+            results.ladder(quoting.place(pair, quote, Ladder.EMPTY));
+            outcome = Outcome.PROTECTION_TRIPPED;
+        } else if (quoting.prepareFor(pair.id(), asked, goesOn)) {
+            results.ladder(quoting.place(pair, quote, asked));
+        } else {
+            cutShort = true;
+            return;
+        }
+        results.done(Subject.REQUEST, quote.side, outcome == null ? Outcome.APPLIED : outcome, 0);
+    }
+
+    private void remove(Pair pair, Request removal, int target) {
+        if (removesLevels(removal)) {
+            results.ladder(quoting.pull(Cause.REQUEST, removal.account, pair));
+        } else {
+            takeOff(pair, target, removal.removal.outcome(), 0);
+        }
+    }
+
+    private boolean removesLevels(Request removal) {
+        return removal.target == Quotes.ladderId(removal.pair) && quoting.hasLevels(removal.account, removal.pair);
     }
 
     /** Ends a request's target, if it is there, and returns the request's own outcome. */
@@ -395,7 +468,9 @@ final class Matcher {
     /** Prevents a self-trade, and returns whether the order being matched goes on. */
     private boolean passOwnOrder(Pair pair, int maker) {
         SelfTrade choice = Traits.selfTrade(traits);
-        if (choice != SelfTrade.CANCEL_TAKER) {
+        if (choice != SelfTrade.CANCEL_TAKER && resting.isLevel(maker)) {
+            results.ladder(quoting.end(pair, maker, Outcome.SELF_TRADE));
+        } else if (choice != SelfTrade.CANCEL_TAKER) {
             if (Traits.has(books.traits(maker), Traits.TRACKED) || resting.hasTraded(maker)) {
                 results.orderState(resting.describe(maker));
             }
@@ -439,6 +514,9 @@ final class Matcher {
                 results.makerState(makerState);
             }
             results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
+        }
+        if (trade.makerIsLevel) {
+            protection.onFill(trade.makerAccount, pair, trade, nowMicros, !isFok(request));
         }
     }
 

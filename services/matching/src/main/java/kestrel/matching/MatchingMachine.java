@@ -6,12 +6,14 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Rulebook;
+import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
@@ -44,6 +46,7 @@ public final class MatchingMachine implements DerivedMachine {
     private final Extras extras;
     private final WorkBudget budget;
     private final Matcher matcher;
+    private final MakerProtection protection;
     private final Expiries expiries;
     private final PriceLimits limits;
     private final Breakers breakers;
@@ -73,10 +76,26 @@ public final class MatchingMachine implements DerivedMachine {
         breakers = new Breakers(added, limits);
         phases = new Phases(added, pairs, results);
         Overlap overlap = new Overlap(added, books, budget);
-        matcher = new Matcher(pairs, books, extras, limits, breakers, phases, overlap, rules, budget, results);
+        RestingOrders resting = new RestingOrders(books, extras, new QuotedLevels(added), rules);
+        Quoting quoting = new Quoting(pairs, books, resting, limits, phases, overlap, budget);
+        protection = new MakerProtection(added, pairs, quoting, budget, results);
+        matcher = new Matcher(
+                pairs,
+                books,
+                extras,
+                resting,
+                quoting,
+                protection,
+                limits,
+                breakers,
+                phases,
+                overlap,
+                rules,
+                budget,
+                results);
         expiries = new Expiries(pairs, books, extras, matcher, budget);
         PriceSearch search = new PriceSearch(added, books.levels());
-        Uncross uncross = new Uncross(pairs, books, matcher.resting, budget, results, matcher.forSettlement);
+        Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, matcher.forSettlement);
         auctions = new Auctions(added, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
         prefetch = new Prefetch(books, extras);
     }
@@ -206,6 +225,9 @@ public final class MatchingMachine implements DerivedMachine {
             deferred.save(out);
             matcher.save(out);
         }
+        if (rules.takeQuotes()) {
+            protection.save(out);
+        }
     }
 
     @Override
@@ -215,6 +237,9 @@ public final class MatchingMachine implements DerivedMachine {
         if (rules.boundWork()) {
             deferred.load(in);
             matcher.load(in);
+        }
+        if (rules.takeQuotes()) {
+            protection.load(in);
         }
     }
 
@@ -255,6 +280,24 @@ public final class MatchingMachine implements DerivedMachine {
         return order == RecordTable.NONE ? null : describe(order);
     }
 
+    /** Null unless the account's ladder on the pair has such a level. */
+    public @Nullable OpenOrder level(long account, int pair, Side side, long price) {
+        QuotedLevels levels = matcher.resting.levels;
+        for (int order = levels.first(levels.find(account, pair), side);
+                order != RecordTable.NONE;
+                order = levels.next(order)) {
+            if (books.price(order) == price) {
+                return describe(order);
+            }
+        }
+        return null;
+    }
+
+    /** The pulls whose levels have left the books, but that the log does not have yet. */
+    public void forEachUnreportedPull(Consumer<LadderChange> action) {
+        protection.forEachUnreported(action);
+    }
+
     /** In no particular order. */
     public void forEachOrder(Consumer<OpenOrder> action) {
         books.forEach(order -> action.accept(describe(order)));
@@ -270,6 +313,8 @@ public final class MatchingMachine implements DerivedMachine {
     public void forEachUnfinished(BacklogVisitor visitor) {
         boolean[] begun = {matcher.isCutShort()};
         deferred.forEachRequest(request -> {
+            // A quote is cut short only before it has changed anything.
+            begun[0] &= request.isPriced();
             visitor.visit(request, begun[0], begun[0] ? matcher.lockedUnits() : request.locked);
             begun[0] = false;
         });
@@ -325,11 +370,12 @@ public final class MatchingMachine implements DerivedMachine {
     private OpenOrder describe(int order) {
         return new OpenOrder(
                 books.account(order),
-                books.clientOrderId(order),
+                matcher.resting.id(order),
                 books.pair(order),
                 books.side(order),
                 books.price(order),
                 books.total(order),
-                books.open(order));
+                books.open(order),
+                matcher.resting.isLevel(order));
     }
 }

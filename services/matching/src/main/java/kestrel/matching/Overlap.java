@@ -35,14 +35,14 @@ final class Overlap {
     /**
      * Takes in a side's orders as far as a price. Returns false if the entry is full first.
      *
-     * @param goesOn whether the last call was the same, and returned false
+     * @param goesOn whether a call for the same request has returned false
      */
     boolean extend(int pair, Side side, long price, boolean goesOn) {
         if (holds(pair, side, price)) {
             return true;
         }
         int ladder = Levels.ladder(pair, side);
-        int order = goesOn ? (int) next.get(0) : firstBeyondEdge(ladder, side);
+        int order = goesOn && next.get(0) != NONE ? (int) next.get(0) : firstBeyondEdge(ladder, side);
         while (order != NONE && !PriceLimits.isBeyond(side.opposite(), books.price(order), price)) {
             if (budget.isSpent()) {
                 next.set(0, order);
@@ -52,6 +52,7 @@ final class Overlap {
             books.index(order);
             order = books.behind(order);
         }
+        next.set(0, NONE);
         edges.set(ladder, price);
         return true;
     }

@@ -12,10 +12,22 @@ final class RestingOrders {
     private final Extras extras;
     private final Rules rules;
 
-    RestingOrders(Books books, Extras extras, Rules rules) {
+    final QuotedLevels levels;
+
+    RestingOrders(Books books, Extras extras, QuotedLevels levels, Rules rules) {
+        this.levels = levels;
         this.books = books;
         this.extras = extras;
         this.rules = rules;
+    }
+
+    boolean isLevel(int order) {
+        return Traits.has(books.traits(order), Traits.LEVEL);
+    }
+
+    /** The id that its owner knows it by, which for a level is its quote's. */
+    long id(int order) {
+        return isLevel(order) ? levels.quoteId(order) : books.clientOrderId(order);
     }
 
     long lockOf(Pair pair, int order) {
@@ -39,7 +51,8 @@ final class RestingOrders {
     /** Names the order as a trade's maker, before it is filled. */
     void setMaker(Trade trade, int maker) {
         trade.makerAccount = books.account(maker);
-        trade.makerOrder = books.clientOrderId(maker);
+        trade.makerOrder = id(maker);
+        trade.makerIsLevel = isLevel(maker);
         trade.makerTotal = books.total(maker);
         trade.makerPostOnly = Traits.has(books.traits(maker), Traits.POST_ONLY);
     }
@@ -87,6 +100,14 @@ final class RestingOrders {
 
     /** Takes an order that has ended off the book. */
     void discard(int order) {
+        if (isLevel(order)) {
+            levels.unlink(books.account(order), books.pair(order), books.side(order), order);
+        }
+        remove(order);
+    }
+
+    /** As {@link #discard}, but a level stays in its list. */
+    void remove(int order) {
         boolean hasTraded = hasTraded(order);
         if (hasTraded || Traits.has(books.traits(order), Extras.ANY)) {
             extras.remove(books.account(order), books.clientOrderId(order), books.traits(order), hasTraded);

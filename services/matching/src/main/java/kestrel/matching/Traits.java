@@ -11,7 +11,11 @@ final class Traits {
     static final int TRACKED = 2;
     static final int EXPIRES = 4;
 
+    /** It is in {@link QuotedLevels}. */
+    static final int LEVEL = 32;
+
     private static final int SELF_TRADE_SHIFT = 3;
+    private static final int SELF_TRADE_MASK = 3;
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
 
     private Traits() {}
@@ -33,6 +37,6 @@ final class Traits {
     }
 
     static SelfTrade selfTrade(int traits) {
-        return SELF_TRADES[traits >> SELF_TRADE_SHIFT];
+        return SELF_TRADES[(traits >> SELF_TRADE_SHIFT) & SELF_TRADE_MASK];
     }
 }

@@ -21,6 +21,7 @@ final class Uncross {
     private final PairRegistry pairs;
     private final Books books;
     private final RestingOrders resting;
+    private final MakerProtection protection;
     private final WorkBudget budget;
     private final ResultWriter results;
     private final TradeExtract forSettlement;
@@ -31,19 +32,21 @@ final class Uncross {
             PairRegistry pairs,
             Books books,
             RestingOrders resting,
+            MakerProtection protection,
             WorkBudget budget,
             ResultWriter results,
             TradeExtract forSettlement) {
         this.pairs = pairs;
         this.books = books;
         this.resting = resting;
+        this.protection = protection;
         this.budget = budget;
         this.results = results;
         this.forSettlement = forSettlement;
         trade.inUncross = true;
     }
 
-    /** Returns false if the entry is full before the book is uncrossed. */
+    /** Returns false if the entry is full before the book is uncrossed, and the makers' protection has acted. */
     boolean trade(Pair pair, long price, long startMicros) {
         trade.price = price;
         trade.uncrossMicros = startMicros;
@@ -51,7 +54,7 @@ final class Uncross {
             int bid = books.front(pair.id(), Side.BUY, price);
             int ask = books.front(pair.id(), Side.SELL, price);
             if (bid == NONE || ask == NONE) {
-                return true;
+                return protection.reportPulls();
             }
             if (budget.isSpent()) {
                 return false;
@@ -68,13 +71,14 @@ final class Uncross {
         long lots = Math.min(books.open(maker), books.open(taker));
         later.limit(
                 books.account(taker),
-                books.clientOrderId(taker),
+                resting.id(taker),
                 pair.id(),
                 side,
                 Traits.has(books.traits(taker), Traits.POST_ONLY) ? TimeInForce.POST_ONLY : TimeInForce.GTC,
                 books.price(taker),
                 books.total(taker));
         resting.setMaker(trade, maker);
+        trade.takerIsLevel = resting.isLevel(taker);
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
         trade.quantity = lots;
         trade.makerLimit = books.price(maker);
@@ -99,6 +103,12 @@ final class Uncross {
         if (resting.fill(taker, lots)) {
             writeStates(takerState, null);
             results.done(Subject.REQUEST, side, Outcome.FILLED, 0);
+        }
+        if (trade.makerIsLevel) {
+            protection.onFill(trade.makerAccount, pair, trade, trade.uncrossMicros, false);
+        }
+        if (trade.takerIsLevel) {
+            protection.onFill(later.account, pair, trade, trade.uncrossMicros, false);
         }
     }
 

@@ -17,6 +17,8 @@ public final class WorkBudget {
     // Costs, in orders looked at.
     static final int REQUEST = 2;
     static final int MAKER = 8;
+    /** Each that a quote places, keeps or ends. */
+    static final int LEVEL = 1;
     /** Its pieces follow each other for seconds, so they are small: other shards' requests wait behind each in funds. */
     static final int UNCROSS_TRADE = 128;
 

@@ -6,7 +6,10 @@ import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
@@ -89,6 +92,16 @@ final class Desk {
         return send(request, addedLock);
     }
 
+    List<String> quote(long account, Ladder.Builder levels, long forBids, long forAsks) {
+        Request quote =
+                new Request().quote(account, ++lastId, PAIR, levels.build()).with(OrderField.LOCKED_BASE, forAsks);
+        return send(quote, forBids);
+    }
+
+    List<String> protect(long account, long lots, long windowMillis) {
+        return send(new Request().protect(account, ++lastId, PAIR, lots, windowMillis), 0);
+    }
+
     /** Gives the pair new terms, and prompts the shard as funds does after an operator's action. */
     List<String> change(Pair terms) {
         list(terms);
@@ -102,7 +115,7 @@ final class Desk {
     }
 
     List<String> send(Request request, long locked) {
-        request.with(nextOptions).locked = locked;
+        request.with(request.isOfLadder() ? request.options : nextOptions).locked = locked;
         nextOptions = RequestOptions.NONE;
         Encoder slice = new Encoder();
         new SliceWriter(slice).request(request);
@@ -131,6 +144,7 @@ final class Desk {
                 case DONE ->
                     events.add("#" + in.clientOrderId + " " + Words.of(in.outcome)
                             + (in.detail == null ? "" : " by " + Words.of(in.detail)) + frees(in.released));
+                case LADDER -> events.add(describe(in.ladder));
                 case PHASE -> events.add(describe(in.phase()));
                 default -> {}
             }
@@ -142,6 +156,17 @@ final class Desk {
         return Words.of(change.kind()) + " takes " + change.pairSeq()
                 + (change.price() == 0 ? "" : ": " + change.volume() + "@" + change.price())
                 + (change.endsAtMicros() == 0 ? "" : " until " + change.endsAtMicros());
+    }
+
+    private static String describe(LadderChange change) {
+        return "%s %d frees %d/%d ends %s leaves %s"
+                .formatted(
+                        Words.of(change.cause),
+                        change.pairSeq,
+                        change.released(Side.BUY),
+                        change.released(Side.SELL),
+                        change.ended,
+                        change.standing);
     }
 
     private static String describe(Trade trade) {

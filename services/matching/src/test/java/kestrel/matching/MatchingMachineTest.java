@@ -142,7 +142,10 @@ class MatchingMachineTest {
         }
         assertThat(changes).containsExactly(PhaseChange.Kind.values());
         // The limit of work needs a size that has tests of its own.
-        assertThat(seen).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT, Outcome.OTHER)));
+        // A shard passes on all the causes of a failed quote alike, so the first stands for them.
+        Set<Outcome> expected = EnumSet.range(Outcome.FILLED, Outcome.BAD_PRICE);
+        expected.remove(Outcome.WORK_LIMIT);
+        assertThat(seen).containsExactlyElementsOf(expected);
     }
 
     @Example

@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Prompt;
 import kestrel.protocol.Protection;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
@@ -62,8 +66,8 @@ final class RandomFlow {
     }
 
     Request next() {
-        int dice = random.nextInt(10);
-        Request request = placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
+        int dice = random.nextInt(13);
+        Request request = dice >= 10 ? quoteOrProtect() : placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
         request.number = lastId;
         return request;
     }
@@ -87,6 +91,37 @@ final class RandomFlow {
         return random.nextInt(4) == 0
                 ? order.with(RequestOptions.NONE.withSelfTrade(pick(List.of(SelfTrade.values()))))
                 : order;
+    }
+
+    private Request quoteOrProtect() {
+        Pair pair = pick(pairs);
+        long account = 1L + random.nextInt(accounts);
+        int dice = random.nextInt(20);
+        if (dice < 5) {
+            return new Request().protect(account, ++lastId, pair.id(), random.nextInt(12), pick(MILLIS));
+        }
+        Ladder ladder = dice == 5 ? Ladder.EMPTY : ladder();
+        Request quote = new Request().quote(account, ++lastId, pair.id(), ladder);
+        if (dice < 8) {
+            return dice == 5 ? quote : dice == 6 ? Quotes.outdate(quote) : Quotes.fail(quote, Reason.BAD_PRICE);
+        }
+        quote.locked = ladder.need(pair, Side.BUY) / (random.nextInt(4) == 0 ? 3 : 1);
+        return quote.with(OrderField.LOCKED_BASE, ladder.need(pair, Side.SELL) / (random.nextInt(4) == 0 ? 3 : 1));
+    }
+
+    private Ladder ladder() {
+        Ladder.Builder levels = Ladder.builder();
+        long middle = lowestPrice + (random.nextInt(4) == 0 ? random.nextInt(priceRange) : priceRange / 2);
+        boolean isFull = random.nextInt(20) == 0;
+        for (int step = isFull ? Ladder.MAX_LEVELS : random.nextInt(6); step > 0; step--) {
+            if (middle > step && (isFull || random.nextInt(4) > 0)) {
+                levels.bid(middle - step, 1L + random.nextInt(4));
+            }
+            if (isFull || random.nextInt(4) > 0) {
+                levels.ask(middle + step - 1, 1L + random.nextInt(4));
+            }
+        }
+        return levels.build();
     }
 
     private Request amendment(boolean cancel) {

@@ -8,10 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LadderChange.Cause;
+import kestrel.protocol.LevelList;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -20,6 +27,7 @@ import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.PhaseChange.Kind;
 import kestrel.protocol.Prompt;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SelfTrade;
@@ -28,6 +36,7 @@ import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
 import kestrel.protocol.market.Indication;
+import org.jspecify.annotations.Nullable;
 
 /** The trading rules as plainly as they can be written: one list of orders, sorted whenever it is needed. */
 final class ReferenceShard {
@@ -46,6 +55,7 @@ final class ReferenceShard {
         long filled;
         long value;
         long locked;
+        boolean level;
 
         Order(Request request) {
             account = request.account;
@@ -76,6 +86,21 @@ final class ReferenceShard {
     private final List<Print> window = new ArrayList<>();
 
     private record Print(int pair, long micros, long price) {}
+
+    private record Owner(long account, int pair) {}
+
+    /** An account's protection on a pair. */
+    private static final class Guard {
+        long lots;
+        long windowMicros;
+        boolean tripped;
+        /** Lots by time. */
+        final Map<Long, Long> fills = new HashMap<>();
+    }
+
+    private final Map<Owner, Guard> guards = new HashMap<>();
+    /** Those that the request or uncross at hand has caused. */
+    private final List<LadderChange> pulls = new ArrayList<>();
 
     private long nowMicros;
     private boolean tripped;
@@ -111,7 +136,7 @@ final class ReferenceShard {
 
     private static List<OpenOrder> describe(List<Order> orders) {
         return orders.stream()
-                .map(o -> new OpenOrder(o.account, o.id, o.pair, o.side, o.price, o.total, o.open()))
+                .map(o -> new OpenOrder(o.account, o.id, o.pair, o.side, o.price, o.total, o.open(), o.level))
                 .toList();
     }
 
@@ -122,12 +147,21 @@ final class ReferenceShard {
         if (tripped) {
             report(request.pair, Kind.BREAKER, 0, 0, pauseEnds.getOrDefault(request.pair, 0L));
         }
+        reportPulls();
     }
 
     private void answer(Request request) {
         out.request(request, pairSeqs.merge(request.pair, 1L, Long::sum));
         if (request.action == Action.NEW) {
             arrive(new Order(request), Subject.REQUEST);
+            return;
+        }
+        if (request.isOfLadder()) {
+            out.done(
+                    Subject.REQUEST,
+                    request.side,
+                    request.action == Action.QUOTE ? quote(request) : protect(request),
+                    0);
             return;
         }
         Outcome outcome = resting.stream()
@@ -205,6 +239,9 @@ final class ReferenceShard {
             return;
         }
         for (Order maker : makers) {
+            if (!resting.contains(maker)) {
+                continue;
+            }
             long affordable = order.locked / terms(order).paid(order.side, maker.price, 1);
             long lots = Math.min(Math.min(order.open(), maker.open()), affordable);
             if (lots > 0 && isOutsideCollar(order, maker.price, last)) {
@@ -244,7 +281,11 @@ final class ReferenceShard {
 
     /** Returns whether the order goes on. */
     private boolean meetOwn(Order order, Subject subject, Order own) {
-        if (order.selfTrade != SelfTrade.CANCEL_TAKER) {
+        if (order.selfTrade != SelfTrade.CANCEL_TAKER && own.level) {
+            LadderChange change = change(Cause.REQUEST, own.account, own.pair);
+            endLevel(change, own, Outcome.SELF_TRADE);
+            write(change);
+        } else if (order.selfTrade != SelfTrade.CANCEL_TAKER) {
             resting.remove(own);
             describeIfTraded(own);
             out.ownMakerDone(own.id, own.side, own.locked);
@@ -306,6 +347,7 @@ final class ReferenceShard {
             trade(bidIsEarlier ? ask : bid, bidIsEarlier ? bid : ask, lots, terms.price(), true);
             left -= lots;
         }
+        reportPulls();
     }
 
     private void report(int pair, Kind kind, long price, long volume, long endsAt) {
@@ -343,6 +385,8 @@ final class ReferenceShard {
         trade.tradeSeq = tradeSeqs.merge(pair.id(), 1L, Long::sum);
         trade.makerAccount = maker.account;
         trade.makerOrder = maker.id;
+        trade.makerIsLevel = maker.level;
+        trade.takerIsLevel = taker.level;
         trade.makerTotal = maker.total;
         trade.makerPostOnly = maker.tif == TimeInForce.POST_ONLY;
         trade.price = price;
@@ -388,6 +432,146 @@ final class ReferenceShard {
         if (inUncross && taker.open() == 0) {
             end(taker, Subject.REQUEST, Outcome.FILLED);
         }
+        Stream.of(maker, taker)
+                .filter(order -> order.level)
+                .forEach(level -> guard(level, lots, !inUncross && taker.tif != TimeInForce.FOK));
+    }
+
+    private Outcome quote(Request quote) {
+        Outcome verdict = Quotes.verdict(quote);
+        if (!quote.placesLevels()) {
+            LadderChange pull = change(Cause.REQUEST, quote.account, quote.pair);
+            if (verdict != Outcome.TOO_LATE && !levels(pull).isEmpty()) {
+                write(pulled(pull));
+            }
+            return verdict == null ? Outcome.APPLIED : verdict;
+        }
+        boolean isTripped = guards.getOrDefault(new Owner(quote.account, quote.pair), new Guard()).tripped;
+        Ladder asked = isTripped ? Ladder.EMPTY : Ladder.of(quote);
+        LadderChange change = change(Cause.QUOTE, quote.account, quote.pair);
+        for (Order old : levels(change)) {
+            change.release(old.side, old.locked);
+            old.locked = 0;
+            if (IntStream.range(0, asked.count(old.side))
+                    .noneMatch(i -> asked.price(old.side, i) == old.price && asked.lots(old.side, i) <= old.open())) {
+                endLevel(change, old, Outcome.CANCELLED);
+            }
+        }
+        for (Side side : Side.values()) {
+            change.release(side, Quotes.locked(quote, side));
+            boolean isShort = false;
+            for (int i = 0; i < asked.count(side); i++) {
+                Request terms = new Request()
+                        .limit(
+                                quote.account,
+                                quote.clientOrderId,
+                                quote.pair,
+                                side,
+                                TimeInForce.POST_ONLY,
+                                asked.price(side, i),
+                                asked.lots(side, i));
+                isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
+            }
+        }
+        write(change);
+        return isTripped ? Outcome.PROTECTION_TRIPPED : Outcome.APPLIED;
+    }
+
+    /** Returns why the level is left out, if it is. */
+    private @Nullable Outcome place(LadderChange change, Request terms, boolean isShort) {
+        Order kept = levels(change).stream()
+                .filter(o -> o.side == terms.side && o.price == terms.price)
+                .findAny()
+                .orElse(null);
+        Order level = kept != null ? kept : new Order(terms);
+        long lock = terms(level).paid(terms.side, terms.price, terms.quantity);
+        Outcome obstacle = kept != null ? null : obstacleTo(level);
+        if (obstacle == null && (isShort || lock > change.released(terms.side))) {
+            obstacle = Outcome.SHORT_LOCK;
+        }
+        if (obstacle != null) {
+            endLevel(change, level, obstacle);
+            return obstacle;
+        }
+        level.level = true;
+        level.total = level.filled + terms.quantity;
+        level.locked = lock;
+        change.release(terms.side, -lock);
+        if (kept == null) {
+            resting.add(level);
+        }
+        return null;
+    }
+
+    private @Nullable Outcome obstacleTo(Order level) {
+        List<Order> reached = makers(level, level.price);
+        if (collects(level.pair)) {
+            return reached.stream().anyMatch(o -> o.account == level.account) ? Outcome.SELF_TRADE : null;
+        } else if (!reached.isEmpty()) {
+            return Outcome.WOULD_CROSS;
+        }
+        return isOutsideCollar(level, level.price, lastPrices.getOrDefault(level.pair, 0L))
+                ? Outcome.PRICE_COLLAR
+                : null;
+    }
+
+    private Outcome protect(Request request) {
+        Guard guard = new Guard();
+        guard.lots = request.quantity;
+        guard.windowMicros = 1000 * request.get(OrderField.WINDOW_MILLIS);
+        guards.put(new Owner(request.account, request.pair), guard);
+        write(change(Cause.PROTECT, request.account, request.pair));
+        return Outcome.APPLIED;
+    }
+
+    private void guard(Order level, long lots, boolean atOnce) {
+        Guard guard = guards.getOrDefault(new Owner(level.account, level.pair), new Guard());
+        guard.fills.merge(nowMicros, lots, Long::sum);
+        guard.fills.keySet().removeIf(micros -> nowMicros - micros >= guard.windowMicros);
+        if (guard.lots > 0 && !guard.tripped && guard.fills.values().stream().reduce(0L, Long::sum) >= guard.lots) {
+            guard.tripped = true;
+            LadderChange pull = change(Cause.TRIP, level.account, level.pair);
+            pulls.add(atOnce ? pulled(pull) : pull);
+        }
+    }
+
+    private void reportPulls() {
+        for (LadderChange pull : pulls) {
+            pull.pairSeq = pairSeqs.merge(pull.pair, 1L, Long::sum);
+            write(pulled(pull));
+        }
+        pulls.clear();
+    }
+
+    private LadderChange change(Cause cause, long account, int pair) {
+        return new LadderChange().start(cause, account, pair, pairSeqs.getOrDefault(pair, 0L));
+    }
+
+    private LadderChange pulled(LadderChange change) {
+        levels(change).forEach(level -> endLevel(change, level, Outcome.CANCELLED));
+        return change;
+    }
+
+    private List<Order> levels(LadderChange of) {
+        return Stream.of(Side.values())
+                .flatMap(side -> side(of.pair, side).stream())
+                .filter(o -> o.level && o.account == of.account)
+                .toList();
+    }
+
+    private void endLevel(LadderChange change, Order level, Outcome outcome) {
+        resting.remove(level);
+        change.release(level.side, level.locked);
+        add(change.ended, level, outcome);
+    }
+
+    private void write(LadderChange change) {
+        levels(change).forEach(level -> add(change.standing, level, null));
+        out.ladder(change);
+    }
+
+    private static void add(LevelList list, Order level, @Nullable Outcome outcome) {
+        list.add(level.id, level.side, level.price, level.total, level.filled, level.value, outcome);
     }
 
     private boolean isOutsideCollar(Order order, long price, long last) {

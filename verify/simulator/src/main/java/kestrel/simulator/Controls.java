@@ -10,21 +10,26 @@ import kestrel.protocol.Allowance;
  * @param used false leaves plain orders, cancels and replaces, each with a fresh id
  * @param allowance of the traders' key
  * @param auctions whether pairs have breakers that the traffic trips, and an operator holds auctions
+ * @param quotes whether traders also quote, and set their protection
  */
-record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions) {
+record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes) {
     static Controls draw(long seed) {
         SplittableRandom random = new SplittableRandom(Long.reverse(seed));
         boolean used = random.nextInt(4) > 0;
         int rate = used && random.nextInt(4) == 0 ? random.nextInt(30, 200) : 0;
         int openOrders = used && random.nextInt(4) == 0 ? random.nextInt(2, 12) : 0;
-        return new Controls(used, new Allowance(rate, openOrders), random, false);
+        return new Controls(used, new Allowance(rate, openOrders), random, false, false);
     }
 
     static Controls none() {
-        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false);
+        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false, false);
     }
 
     Controls withAuctions() {
-        return new Controls(true, allowance, random, true);
+        return new Controls(true, allowance, random, true, quotes);
+    }
+
+    Controls withQuotes() {
+        return new Controls(true, allowance, random, auctions, true);
     }
 }

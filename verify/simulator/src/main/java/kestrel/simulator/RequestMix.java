@@ -38,10 +38,12 @@ final class RequestMix {
 
     private final Set<Long> reserved = new HashSet<>();
     private final boolean reusesIds;
+    private final boolean quotes;
     private long lastId;
 
-    RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, boolean reusesIds) {
-        this.reusesIds = reusesIds;
+    RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, Controls controls) {
+        reusesIds = controls.used();
+        quotes = controls.quotes();
         this.random = random;
         this.firstAccount = firstAccount;
         this.accounts = accounts;
@@ -58,6 +60,9 @@ final class RequestMix {
     }
 
     Request next() {
+        if (quotes && random.nextInt(3) == 0) {
+            return QuoteMix.next(random, firstAccount + random.nextInt(accounts), nextId(), random.nextInt(pairs));
+        }
         int roll = random.nextInt(100);
         if (roll < 40 && !targets.isEmpty()) {
             Order target = random.nextInt(4) == 0 ? targets.getLast() : Dice.pick(random, targets);

@@ -147,6 +147,9 @@ public final class Run {
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls.auctions());
         usesControls = controls.used();
+        if (controls.quotes()) { // The checker has no rules for quotes.
+            evidence.missedReports();
+        }
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -162,7 +165,17 @@ public final class Run {
 
     /** The same, with breakers and auctions. */
     public static Result withAuctions(long seed, int machines, boolean withFix, @Nullable Trace trace) {
-        Run run = new Run(seed, machines, Controls.draw(seed).withAuctions(), Plot.draw(seed, machines), trace);
+        return with(Controls.draw(seed).withAuctions(), seed, machines, withFix, trace);
+    }
+
+    /** The same, with quotes and the makers' protection, and perhaps auctions too. */
+    public static Result withQuotes(long seed, int machines, boolean withFix, boolean auctions, @Nullable Trace trace) {
+        Controls controls = Controls.draw(seed).withQuotes();
+        return with(auctions ? controls.withAuctions() : controls, seed, machines, withFix, trace);
+    }
+
+    private static Result with(Controls controls, long seed, int machines, boolean withFix, @Nullable Trace trace) {
+        Run run = new Run(seed, machines, controls, Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 

@@ -19,6 +19,7 @@ import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
@@ -93,7 +94,7 @@ final class Trader {
         accounts = Accounts.range(firstAccount, firstAccount + scenario.accountsPerTrader() - 1);
         fills = new ToldFills(accounts);
         hindsight = new Hindsight(evidence, cluster.logs, accounts);
-        mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls.used());
+        mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls);
         pairs = scenario.pairs();
         meetsAuctions = controls.auctions();
         controlRandom = controls.random().split();
@@ -159,6 +160,8 @@ final class Trader {
             leaveAtNanos = 0;
         } else if (controlMix != null && controlRandom.nextInt(4) == 0) {
             running.send(new Request().massCancel(order.account(), mix.nextId(), Request.ALL_PAIRS));
+        } else if (order.level()) {
+            running.send(new Request().quote(order.account(), mix.nextId(), order.pair(), Ladder.EMPTY));
         } else {
             running.send(new Request().cancel(order.account(), mix.nextId(), order.pair(), order.clientOrderId()));
         }

@@ -32,7 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class Statements {
     private record Id(long account, long clientOrderId) {}
 
-    private record Place(int pair, Id order) {}
+    /** A level also has its price, negated for a bid. */
+    private record Place(int pair, Id order, long level) {
+        Place(int pair, Id order) {
+            this(pair, order, 0);
+        }
+    }
 
     private record TradeSide(long account, int pair, long tradeSeq) {}
 
@@ -61,6 +66,7 @@ public final class Statements {
             int shard, long position, Place place, @Nullable OpenOrder resting) {}
 
     private final Map<Place, Order> orders = new HashMap<>();
+    private final Map<Place, OrderState> levels = new HashMap<>();
     private final List<Version> versions = new ArrayList<>();
     private final Map<Id, Report> endings = new HashMap<>();
     private final Set<Id> onceIds = new HashSet<>();
@@ -72,6 +78,12 @@ public final class Statements {
 
     public void heard(Report report) {
         Id id = new Id(report.account, report.clientOrderId);
+        if (report.level) {
+            onLevelEvent(
+                    report,
+                    new Place(report.pair, id, report.side == Side.BUY ? -report.levelPrice : report.levelPrice));
+            return;
+        }
         Request request = report.request;
         boolean once = request != null && request.options.once() && request.clientOrderId == report.clientOrderId;
         if (report.fate != null) {
@@ -163,6 +175,37 @@ public final class Statements {
             orders.remove(place);
         }
         addVersion(report, place, report.event == Event.DONE ? null : order, Objects.requireNonNull(report.side));
+    }
+
+    private void onLevelEvent(Report report, Place place) {
+        OrderState was = levels.getOrDefault(place, OrderState.NONE);
+        long lots = report.event == Event.FILL ? report.quantity : 0;
+        long total = report.event == Event.RESTING ? was.filled() + report.quantity : was.total();
+        OrderState state = new OrderState(
+                "", report.levelPrice, total, was.filled() + lots, was.filledValue() + lots * report.price);
+        boolean stated = state.filled() > 0 && report.outcome != Outcome.FILLED;
+        require(
+                Objects.equals(report.order, stated ? state : null),
+                report + " has " + report.order + ", not " + state);
+        if (lots != 0) {
+            toldFills.put(new TradeSide(report.account, report.pair, report.tradeSeq), report.copy());
+        }
+        OpenOrder resting = null;
+        if (report.event == Event.DONE) {
+            levels.remove(place);
+        } else {
+            levels.put(place, state);
+            resting = new OpenOrder(
+                    report.account,
+                    report.clientOrderId,
+                    report.pair,
+                    Objects.requireNonNull(report.side),
+                    state,
+                    0,
+                    0,
+                    true);
+        }
+        versions.add(new Version(report.shard, report.position, place, resting));
     }
 
     private void rename(Report done, Request replace) {

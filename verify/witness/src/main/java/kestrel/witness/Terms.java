@@ -95,7 +95,7 @@ public final class Terms {
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
             case BREAKER -> Outcome.BREAKER;
             case AUCTION -> Outcome.AUCTION;
-            case OTHER -> throw new IllegalArgumentException("an outcome of a later release");
+            default -> throw new IllegalArgumentException("the checker has no outcome " + outcome);
         };
     }
 
@@ -113,7 +113,7 @@ public final class Terms {
             case MASS_CANCEL -> Removal.MASS_CANCEL;
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
-            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case PROTECTION, OTHER -> throw new IllegalArgumentException("the checker has no removal " + cause);
         };
     }
 

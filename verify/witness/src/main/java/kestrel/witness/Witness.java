@@ -93,6 +93,7 @@ public final class Witness {
             }
             case MASS_CANCEL -> history.sentMassCancel(account, id, pair);
             case REMOVE -> throw new IllegalArgumentException("no client sends a removal");
+            case QUOTE, PROTECT -> throw new IllegalArgumentException("the checker has no rules for quotes");
             case CANCEL -> history.sentCancel(account, id, pair, request.target);
             case REPLACE -> history.sentReplace(account, id, pair, request.target, request.price, request.quantity);
         }
@@ -184,6 +185,7 @@ public final class Witness {
             case UNKNOWN -> {}
             // The checker has it from whoever reversed the trade, as transfers.
             case REVERSAL -> {}
+            case PULLED -> throw new IllegalArgumentException("the checker has no rules for quotes");
         }
     }
 

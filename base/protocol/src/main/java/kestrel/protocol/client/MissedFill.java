@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param filled how much of it had filled, this fill included, or zero for a trade of a release before 0.6.0
  * @param filledValue see {@link OrderState#filledValue}
  * @param uncrossMicros the time of a trade of an uncross, and zero for any other
+ * @param level whether the order is a level of the quote that has the id
  */
 public record MissedFill(
         long account,
@@ -31,7 +32,8 @@ public record MissedFill(
         long total,
         long filled,
         long filledValue,
-        long uncrossMicros) {
+        long uncrossMicros,
+        boolean level) {
     private static final Side[] SIDES = Side.values();
 
     public static MissedFill of(LedgerTrade trade, Side side) {
@@ -52,7 +54,8 @@ public record MissedFill(
                 order.total(),
                 order.filled(),
                 order.filledValue(),
-                trade.uncrossMicros);
+                trade.uncrossMicros,
+                maker ? trade.makerIsLevel : trade.takerIsLevel);
     }
 
     /** As the fill left it, without its label. Null if the ledger does not have its totals. */
@@ -71,7 +74,8 @@ public record MissedFill(
                 .varint(total)
                 .varint(filled)
                 .varint(filledValue)
-                .varint(uncrossMicros);
+                .varint(uncrossMicros)
+                .flag(level);
     }
 
     static MissedFill read(Decoder in) {
@@ -90,6 +94,7 @@ public record MissedFill(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.varint());
+                in.varint(),
+                in.flag());
     }
 }

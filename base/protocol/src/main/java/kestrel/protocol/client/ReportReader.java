@@ -3,6 +3,7 @@ package kestrel.protocol.client;
 import java.util.Objects;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderStates;
 import kestrel.protocol.Outcome;
@@ -44,6 +45,10 @@ public final class ReportReader {
 
     public boolean madeTrade;
     public long uncrossMicros;
+    public boolean makerIsLevel;
+    public final LadderChange ladder = new LadderChange();
+
+    private boolean levelIsNext;
 
     private @Nullable Detail detail;
     private Notice.@Nullable PhaseChanged phase;
@@ -84,11 +89,13 @@ public final class ReportReader {
                 makerAccount = in.varint();
                 makerOrder = in.varint();
                 makerTotal = in.varint();
+                makerIsLevel = levelIsNext;
+                levelIsNext = false;
                 inUncross = (firstByte & ReportRecord.IN_UNCROSS) != 0;
                 madeTrade = !inUncross || in.flag();
                 uncrossMicros = inUncross ? in.varint() : 0;
             }
-            case LATER, PHASE -> kind = readLater(in.blob(Decoder.lenient()));
+            case LATER, PHASE, LADDER -> kind = readLater(in.blob(Decoder.lenient()));
             case RESTING -> quantity = in.varint();
             case DONE -> {
                 subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
@@ -121,6 +128,11 @@ public final class ReportReader {
             phase = new Notice.PhaseChanged(blob.varint(), PhaseChange.read(blob));
             return ReportRecord.PHASE;
         }
+        if (kind == ReportRecord.LADDER_KIND) {
+            ladder.read(blob);
+            return ReportRecord.LADDER;
+        }
+        levelIsNext |= kind == ReportRecord.LEVEL_KIND;
         if (kind == ReportRecord.DETAIL_KIND) {
             int code = blob.u8();
             detail = code < Detail.values().length ? Detail.values()[code] : null;

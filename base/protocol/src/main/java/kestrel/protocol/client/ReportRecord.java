@@ -19,10 +19,17 @@ public enum ReportRecord {
     /** A zero byte and a blob, which starts with its kind. Clients pass over the kinds that they lack. */
     LATER,
     /** One of those kinds: a {@link Notice.PhaseChanged}. */
-    PHASE;
+    PHASE,
+    /** Another: a {@link kestrel.protocol.LadderChange}. */
+    LADDER;
 
     /** Another of them: the {@link kestrel.protocol.Detail} of the next {@code done}. */
     static final int DETAIL_KIND = 0;
+
+    // Notices have the kinds in between.
+    static final int LADDER_KIND = 64;
+    /** Says that the next maker's fill, and its {@code done}, are a level's. */
+    static final int LEVEL_KIND = 65;
 
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;

@@ -1,6 +1,7 @@
 package kestrel.protocol.client;
 
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
@@ -23,6 +24,7 @@ public final class ReportWriter {
     private static final int DONE_BYTE = ReportRecord.DONE.firstByte(Side.BUY);
 
     private final RequestCodec codec = RequestCodec.forAccepted();
+    private final Encoder scratch = new Encoder(0);
     private Encoder out = new Encoder(0);
     private int pair;
     private long pairSeq;
@@ -79,6 +81,7 @@ public final class ReportWriter {
             return;
         }
         nameCause(result);
+        markLevel(result.trade.makerIsLevel);
         state(OrderState.OF_MAKER, result.states.maker);
         Trade trade = result.trade;
         TradeTotals totals = trade.totals;
@@ -104,6 +107,7 @@ public final class ReportWriter {
                         : new OrderState("", later.price, later.quantity, totals.takerFilled, totals.takerValue);
         Side side = maker ? later.side.opposite() : later.side;
         nameCause(result);
+        markLevel(maker ? trade.makerIsLevel : trade.takerIsLevel);
         state(OrderState.OF_MAKER, after);
         int firstByte = ReportRecord.MAKER_FILL.firstByte(side) | ReportRecord.WITH_TOTAL | ReportRecord.IN_UNCROSS;
         fill(firstByte, trade, maker ? trade.makerFee : trade.takerFee);
@@ -120,6 +124,18 @@ public final class ReportWriter {
         Encoder blob = new Encoder();
         notice.write(blob);
         later(blob);
+    }
+
+    public void ladder(LadderChange change) {
+        highestPair = Math.max(highestPair, change.pair);
+        change.write(scratch.clear().u8(ReportRecord.LADDER_KIND));
+        later(scratch);
+    }
+
+    private void markLevel(boolean isLevel) {
+        if (isLevel) {
+            later(scratch.clear().u8(ReportRecord.LEVEL_KIND));
+        }
     }
 
     private void later(Encoder blob) {

@@ -11,13 +11,34 @@ import kestrel.protocol.Side;
  * @param expiresAt microseconds since the Unix epoch, or zero
  * @param firstTradeSeq that of its first fill, which tells its trades from those of an earlier order with its id. Zero if it has had
  *     none, or had it under a release before 0.6.0
+ * @param level whether it is a level of the quote that has the id
  */
 public record OpenOrder(
-        long account, long clientOrderId, int pair, Side side, OrderState state, long expiresAt, long firstTradeSeq) {
+        long account,
+        long clientOrderId,
+        int pair,
+        Side side,
+        OrderState state,
+        long expiresAt,
+        long firstTradeSeq,
+        boolean level) {
     private static final Side[] SIDES = Side.values();
+    /** Added to the side's code. */
+    private static final int LEVEL = 2;
 
     public OpenOrder(long account, long clientOrderId, int pair, Side side, OrderState state, long expiresAt) {
         this(account, clientOrderId, pair, side, state, expiresAt, 0);
+    }
+
+    public OpenOrder(
+            long account,
+            long clientOrderId,
+            int pair,
+            Side side,
+            OrderState state,
+            long expiresAt,
+            long firstTradeSeq) {
+        this(account, clientOrderId, pair, side, state, expiresAt, firstTradeSeq, false);
     }
 
     /** In ticks. */
@@ -31,12 +52,16 @@ public record OpenOrder(
     }
 
     public void write(Encoder out) {
-        state.write(out.varint(account).varint(clientOrderId).varint(pair).code(side));
+        state.write(out.varint(account).varint(clientOrderId).varint(pair).u8(side.ordinal() | (level ? LEVEL : 0)));
         out.varint(expiresAt).varint(firstTradeSeq);
     }
 
     public static OpenOrder read(Decoder in) {
+        long account = in.varint();
+        long id = in.varint();
+        int pair = in.count();
+        int code = in.u8();
         return new OpenOrder(
-                in.varint(), in.varint(), in.count(), in.code(SIDES), OrderState.read(in), in.varint(), in.varint());
+                account, id, pair, SIDES[code & 1], OrderState.read(in), in.varint(), in.varint(), (code & LEVEL) != 0);
     }
 }

@@ -60,6 +60,13 @@ public final class LedgerReader {
     /** Fills {@link #trade}, {@link #transfer}, {@link #operated} or {@link #pair}, and says which. */
     public LedgerRecord next() {
         int firstByte = in.u8();
+        int levels = 0;
+        if ((firstByte & ((1 << LedgerWriter.TOTALS_SHIFT) - 1)) == LedgerWriter.LEVELS) {
+            levels = firstByte;
+            firstByte = in.u8();
+        }
+        trade.makerIsLevel = (levels & LedgerWriter.MAKER_IS_LEVEL) != 0;
+        trade.takerIsLevel = (levels & LedgerWriter.TAKER_IS_LEVEL) != 0;
         int prefix = 0;
         if ((firstByte & ((1 << LedgerWriter.TOTALS_SHIFT) - 1)) == LedgerWriter.TOTALS) {
             prefix = firstByte;

@@ -39,6 +39,10 @@ public final class LedgerTrade {
     public long makerTotal;
 
     public boolean makerPostOnly;
+    /** Whether the order is a level of the quote that has its id. The taker can be one only in an uncross. */
+    public boolean makerIsLevel;
+
+    public boolean takerIsLevel;
     /** Each fee is in units of the asset that its side receives. */
     public long makerFee;
 
@@ -81,6 +85,8 @@ public final class LedgerTrade {
         makerOrder = trade.makerOrder;
         makerTotal = trade.makerTotal;
         makerPostOnly = trade.makerPostOnly;
+        makerIsLevel = trade.makerIsLevel;
+        takerIsLevel = trade.takerIsLevel;
         makerFee = trade.makerFee;
         takerAccount = taker.account;
         takerOrder = taker.order();

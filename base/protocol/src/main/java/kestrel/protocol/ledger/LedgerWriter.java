@@ -13,6 +13,7 @@ import kestrel.protocol.operate.Operated;
  * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
  * maker post-only, taker sells, taker is a market order, and the taker's time in force (2). That leaves no room, so a trade with
  * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it, which also marks a trade of an uncross.
+ * A trade with a quote's level has one more byte before that.
  */
 public final class LedgerWriter {
     static final int KIND_MASK = 3;
@@ -25,6 +26,9 @@ public final class LedgerWriter {
     static final int TOTALS = LedgerRecord.PAIR.ordinal() | 1 << 3;
     static final int TOTALS_SHIFT = 4;
     static final int IN_UNCROSS = 1 << 7;
+    static final int LEVELS = LedgerRecord.PAIR.ordinal() | 3 << 2;
+    static final int MAKER_IS_LEVEL = 1 << 4;
+    static final int TAKER_IS_LEVEL = 1 << 5;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
@@ -56,6 +60,9 @@ public final class LedgerWriter {
                 && trade.pair == lastPair
                 && trade.pairSeq == lastPairSeq
                 && trade.tradeSeq == lastTradeSeq + 1;
+        if (trade.makerIsLevel || trade.takerIsLevel) {
+            start(LEVELS | (trade.makerIsLevel ? MAKER_IS_LEVEL : 0) | (trade.takerIsLevel ? TAKER_IS_LEVEL : 0));
+        }
         int totalsFlags = trade.totals.flags(trade.quantity);
         if (totalsFlags != 0 || trade.inUncross) {
             start(TOTALS | totalsFlags << TOTALS_SHIFT | (trade.inUncross ? IN_UNCROSS : 0));

@@ -69,7 +69,6 @@ public final class Digests {
             int recordAt = entry.offset();
             LaneRecord kind = results.next();
             if (results.isUnrequested()) {
-                kept = false;
                 out.raw(entry.array(), recordAt, entry.offset() - recordAt);
             } else if (kind == LaneRecord.REQUEST) {
                 eventsAt = entry.offset();
@@ -100,6 +99,8 @@ public final class Digests {
     }
 
     private boolean concernsOnlyRequester(LaneRecord kind) {
-        return (kind == LaneRecord.RESTING || kind == LaneRecord.DONE) && results.account == results.request.account;
+        return kind == LaneRecord.LADDER
+                || ((kind == LaneRecord.RESTING || kind == LaneRecord.DONE)
+                        && results.account == results.request.account);
     }
 }

@@ -70,7 +70,8 @@ public final class BalanceReads {
                 caller,
                 call.callId(),
                 call.cursor(),
-                new TablePage(waiters, call.cursor(), state.orders::slotLimit, isWanted, ORDERS_PER_PAGE, rows));
+                new TablePage(waiters, call.cursor(), state.orders::slotLimit, isWanted, ORDERS_PER_PAGE, rows)
+                        .weighing(state.orders::places));
     }
 
     public void readProgress(Caller caller, Call.ReadProgress call) {
@@ -138,7 +139,7 @@ public final class BalanceReads {
         List<OpenOrder> rows = new ArrayList<>();
         for (int slot : slots.toIntArray()) {
             if (isWanted.test(slot) && state.isResting(slot)) {
-                rows.add(state.describe(slot));
+                state.list(slot, rows::add);
             }
         }
         return new Reply.Orders(call.callId(), next, rows, queues.resultsCursor());

@@ -86,7 +86,12 @@ public final class OrderFinder {
     /** For an account that is ready. It follows the account's orders until {@link #endReading}. */
     OrdersAtAMoment startReading(long account, int pair) {
         IntArrayList slots = new IntArrayList(count(account, pair), NONE);
-        forEachWhile(account, pair, slots::addInt);
+        forEachWhile(account, pair, order -> {
+            for (int row = 0; row < state.orders.places(order); row++) {
+                slots.addInt(row == 0 ? order : NONE);
+            }
+            return true;
+        });
         OrdersAtAMoment reading = new OrdersAtAMoment(state, account, slots.toIntArray());
         if (!slots.isEmpty()) {
             indexes.get(account).readings.add(reading);

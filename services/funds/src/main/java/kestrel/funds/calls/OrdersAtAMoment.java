@@ -12,11 +12,11 @@ final class OrdersAtAMoment {
     final long account;
 
     private final FundsState state;
-    /** Orders that were on their way are among these, and their slots may since have gone to others. */
+    /** Orders that were on their way are among these, and their slots may since have gone to others. A ladder's is padded with NONE to its most rows. */
     private final int[] slots;
 
     private final long[] answered;
-    private final Int2ObjectHashMap<OpenOrder> changed = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<OpenOrder>> changed = new Int2ObjectHashMap<>();
 
     OrdersAtAMoment(FundsState state, long account, int[] slots) {
         this.state = state;
@@ -34,11 +34,11 @@ final class OrdersAtAMoment {
     List<OpenOrder> part(int index, int rowsPerPart) {
         List<OpenOrder> rows = new ArrayList<>();
         for (int i = index * rowsPerPart; i < Math.min(slots.length, (index + 1) * rowsPerPart); i++) {
-            OpenOrder saved = changed.get(slots[i]);
+            List<OpenOrder> saved = changed.get(slots[i]);
             if (saved != null) {
-                rows.add(saved);
+                rows.addAll(saved);
             } else if (wasResting(slots[i])) {
-                rows.add(state.describe(slots[i]));
+                state.list(slots[i], rows::add);
             }
         }
         return rows;
@@ -46,7 +46,9 @@ final class OrdersAtAMoment {
 
     void onChanging(int order) {
         if (wasResting(order) && !changed.containsKey(order)) {
-            changed.put(order, state.describe(order));
+            List<OpenOrder> rows = new ArrayList<>(1);
+            state.list(order, rows::add);
+            changed.put(order, rows);
         }
     }
 

@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import kestrel.funds.Waiters;
 import kestrel.protocol.funds.Reply;
 import org.agrona.collections.IntArrayList;
@@ -31,6 +32,8 @@ final class TablePage implements ReadQueues.Answer {
     private final int mostSlots;
     private final Rows rows;
     private final IntArrayList found = new IntArrayList(0, NONE);
+    private IntUnaryOperator weight = _ -> 1;
+    private int foundWeight;
     private int slot;
     private long endNanos = Long.MAX_VALUE;
 
@@ -43,18 +46,25 @@ final class TablePage implements ReadQueues.Answer {
         slot = Math.max(1, cursor);
     }
 
+    /** For a table in which a slot may give several rows. */
+    TablePage weighing(IntUnaryOperator mostRows) {
+        weight = mostRows;
+        return this;
+    }
+
     @Override
     public @Nullable Reply get() {
         endNanos = Math.min(endNanos, waiters.now() + MOST_NANOS);
         int limit = slotLimit.getAsInt();
-        for (int seen = 0; slot < limit && seen < SLOTS_PER_TURN && found.size() < mostSlots; slot++, seen++) {
+        for (int seen = 0; slot < limit && seen < SLOTS_PER_TURN && foundWeight < mostSlots; slot++, seen++) {
             if (isWanted.test(slot)) {
                 found.addInt(slot);
+                foundWeight += weight.applyAsInt(slot);
             }
         }
         if (slot >= limit) {
             return rows.read(found, 0);
         }
-        return found.size() == mostSlots || waiters.now() >= endNanos ? rows.read(found, slot) : null;
+        return foundWeight >= mostSlots || waiters.now() >= endNanos ? rows.read(found, slot) : null;
     }
 }

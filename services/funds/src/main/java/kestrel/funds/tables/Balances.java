@@ -240,7 +240,7 @@ public final class Balances {
     }
 
     /** The account's balance in its lowest asset, or NONE. */
-    int firstOf(long account) {
+    public int firstOf(long account) {
         return (int) accounts.get(findAccount(account), FIRST_BALANCE);
     }
 

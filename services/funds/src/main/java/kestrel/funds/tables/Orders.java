@@ -172,6 +172,23 @@ public final class Orders {
                 account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note), firstTrade);
     }
 
+    /** Whether it stands in for one of the {@link Ladders}. */
+    public boolean isLadder(int slot) {
+        return clientOrderId(slot) < 0;
+    }
+
+    /** How many orders it counts as toward the venue's capacity, and in a listing at most. */
+    public int places(int slot) {
+        return isLadder(slot) ? Ladders.PLACES : 1;
+    }
+
+    /** A ladder belongs to the key that quoted last. */
+    public void setKeyNumber(int slot, int number) {
+        if (number != keyNumber(slot)) {
+            orders.set(slot, KIND, (long) number << KEY_SHIFT | (orders.get(slot, KIND) & ((1L << KEY_SHIFT) - 1)));
+        }
+    }
+
     public boolean canRest(int slot) {
         return has(slot, CAN_REST);
     }

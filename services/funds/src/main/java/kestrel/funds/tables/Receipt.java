@@ -3,6 +3,7 @@ package kestrel.funds.tables;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -47,6 +48,12 @@ public final class Receipt {
             hash = mix(
                     mix(hash, request.options.expiresAt()),
                     request.options.selfTrade().ordinal());
+        }
+        if (request.isOfLadder()) {
+            hash = mix(hash, request.get(OrderField.WINDOW_MILLIS));
+            for (byte next : request.options.fields().bytes(OrderField.LADDER)) {
+                hash = mix(hash, next);
+            }
         }
         String label = request.options.label();
         for (int i = 0; i < label.length(); i++) {

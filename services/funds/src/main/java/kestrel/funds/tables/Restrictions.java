@@ -58,7 +58,7 @@ public final class Restrictions {
 
     /** Why the request may not go to the pair, or null. */
     public @Nullable Reason against(Request request, Pair pair, long nowMicros) {
-        if (request.action != Action.NEW && request.action != Action.REPLACE) {
+        if (!request.isPriced() && !request.placesLevels()) {
             return null;
         }
         if (isFrozen(request.account)) {
@@ -86,7 +86,10 @@ public final class Restrictions {
         }
         if (pair.state() == PairState.POST_ONLY) {
             // A replace keeps its order's time in force, so it could trade.
-            return request.action == Action.NEW && request.tif == TimeInForce.POST_ONLY ? null : Reason.PAIR_POST_ONLY;
+            return (request.action == Action.NEW && request.tif == TimeInForce.POST_ONLY)
+                            || request.action == Action.QUOTE
+                    ? null
+                    : Reason.PAIR_POST_ONLY;
         }
         return pair.state() == PairState.HALTED ? Reason.PAIR_HALTED : Reason.PAIR_CANCEL_ONLY;
     }

@@ -88,7 +88,8 @@ final class HttpClient extends StreamClient {
                 case NEW -> "POST /v1/orders";
                 case CANCEL -> "POST /v1/cancels";
                 case REPLACE -> "POST /v1/replaces";
-                case MASS_CANCEL, REMOVE -> throw new IllegalArgumentException("not generated: " + open.request);
+                case MASS_CANCEL, REMOVE, QUOTE, PROTECT ->
+                    throw new IllegalArgumentException("not generated: " + open.request);
             };
         }
 

@@ -311,7 +311,7 @@ final class Sender implements Agent, ReportListener {
                 meter.rejected(flight, report.pair, nowNanos);
                 end(flight);
             }
-            case REVERSAL -> throw new IllegalStateException("no request causes a reversal");
+            case REVERSAL, PULLED -> throw new IllegalStateException("no request has the event " + report.event);
             case RESTING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;

@@ -1,0 +1,115 @@
+package kestrel.protocol;
+
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Levels of one ladder as a shard reports them, and a cursor over them: {@link #next} sets the fields.
+ *
+ * <p>A level is a byte of flags, the signed steps of its quote's id (if that differs) and of its price from the level
+ * before, and its total. Its filled lots and their value follow if it has traded, and its outcome if it has ended.
+ */
+public final class LevelList {
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final int SELL = 1;
+    private static final int OTHER_QUOTE = 2;
+    private static final int TRADED = 4;
+    private static final int ENDED = 8;
+    private static final int MAX_LEVEL_BYTES = 2 + 5 * Encoder.MAX_VARINT_BYTES;
+
+    /** The client order id of the quote that made the level. */
+    public long quoteId;
+
+    public Side side = Side.BUY;
+    public long price;
+    public long total;
+    public long filled;
+    public long filledValue;
+    /** Null if it stands. */
+    public @Nullable Outcome outcome;
+
+    private final Encoder bytes = new Encoder(0);
+    private final Decoder in = Decoder.lenient();
+
+    public void clear() {
+        bytes.clear();
+        rewind();
+    }
+
+    public void add(
+            long id, Side newSide, long ticks, long lots, long filledLots, long value, @Nullable Outcome ending) {
+        int at = bytes.reserve(MAX_LEVEL_BYTES);
+        byte[] to = bytes.array();
+        to[at++] = (byte) ((newSide == Side.SELL ? SELL : 0)
+                | (id == quoteId ? 0 : OTHER_QUOTE)
+                | (filledLots == 0 ? 0 : TRADED)
+                | (ending == null ? 0 : ENDED));
+        if (id != quoteId) {
+            at = Bytes.putVarint(to, at, Encoder.zigzag(id - quoteId));
+        }
+        at = Bytes.putVarint(to, Bytes.putVarint(to, at, Encoder.zigzag(ticks - price)), lots);
+        if (filledLots != 0) {
+            at = Bytes.putVarint(to, Bytes.putVarint(to, at, filledLots), value);
+        }
+        if (ending != null) {
+            to[at++] = (byte) ending.ordinal();
+        }
+        bytes.rewind(at);
+        quoteId = id;
+        price = ticks;
+    }
+
+    public boolean isEmpty() {
+        return bytes.isEmpty();
+    }
+
+    /** Goes back before the first level. Nothing more may be added until the list is cleared. */
+    public LevelList rewind() {
+        in.wrap(bytes);
+        quoteId = 0;
+        price = 0;
+        return this;
+    }
+
+    public boolean next() {
+        if (!in.hasRemaining()) {
+            return false;
+        }
+        int flags = in.u8();
+        side = (flags & SELL) != 0 ? Side.SELL : Side.BUY;
+        quoteId += (flags & OTHER_QUOTE) != 0 ? in.signed() : 0;
+        price += in.signed();
+        total = in.varint();
+        filled = (flags & TRADED) != 0 ? in.varint() : 0;
+        filledValue = (flags & TRADED) != 0 ? in.varint() : 0;
+        outcome = (flags & ENDED) != 0 ? in.openCode(OUTCOMES) : null;
+        return true;
+    }
+
+    public long open() {
+        return total - filled;
+    }
+
+    public OrderState state() {
+        return new OrderState("", price, total, filled, filledValue);
+    }
+
+    void write(Encoder out) {
+        out.blob(bytes);
+    }
+
+    void read(Decoder from) {
+        bytes.clear().raw(from.blob(in));
+    }
+
+    /** It moves the cursor. */
+    @Override
+    public String toString() {
+        StringJoiner text = new StringJoiner(", ", "[", "]");
+        for (rewind(); next(); ) {
+            text.add("#%d %s %d@%d%s"
+                    .formatted(quoteId, Words.of(side), open(), price, outcome == null ? "" : " " + Words.of(outcome)));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,106 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.funds.Admission.Verdict;
+import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+
+/** The last steps of {@link Admission} for a quote or a protect, which nothing has refused and whose id is free. */
+final class QuoteAdmission {
+    /** A quote takes about as many bytes as this many orders, so a shard may have that much fewer waiting. */
+    private static final int BACKLOG_PER_QUOTE = 8;
+    /** Accounts and pairs that have ever quoted may number one for so many places for orders. */
+    private static final int ORDERS_PER_QUOTER = 8;
+
+    private final FundsState state;
+    private final QuoteState quotes;
+    private final Admission admission;
+    private final Recorder recorder;
+    private final Capacity capacity;
+
+    QuoteAdmission(FundsState state, Admission admission, Recorder recorder, Capacity capacity) {
+        this.state = state;
+        this.admission = admission;
+        this.recorder = recorder;
+        this.capacity = capacity;
+        quotes = state.quotes;
+    }
+
+    /** The stand-in of the ladder that a pull would be the first to take off the book, or NONE. */
+    int reserveFor(Request pull) {
+        return quotes.ladders.mayStand(quotes.ladders.find(pull.account, pull.pair)) && isNewest(pull)
+                ? quotes.standIn(pull.account, pull.pair)
+                : NONE;
+    }
+
+    Verdict decide(Attachment from, Request request, Pair pair, boolean pastBarrier) {
+        int quoter = quotes.quoters.find(request.account, request.pair);
+        boolean isKnown = quoter != NONE || state.balances.findAccount(request.account) != NONE;
+        boolean hasRoom =
+                quoter != NONE || quotes.quoters.size() < capacity.limits().openOrders() / ORDERS_PER_QUOTER;
+        if (request.cancels()) {
+            return accept(from, isKnown && hasRoom && isNewest(request) ? request : Quotes.outdate(request));
+        } else if (!isKnown) {
+            return admission.reject(from, request, Reason.UNKNOWN_ACCOUNT);
+        } else if (!hasRoom) {
+            return admission.deny(from, request, Reason.AT_CAPACITY);
+        } else if (request.action == Action.PROTECT) {
+            return accept(from, request);
+        } else if (quotes.quoters.hasTripped(quoter)) {
+            return admission.reject(from, request, Reason.PROTECTION_TRIPPED);
+        }
+        return isNewest(request)
+                ? decideLevels(from, request, pair, pastBarrier)
+                : accept(from, Quotes.outdate(request));
+    }
+
+    private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
+        int ladder = quotes.ladders.find(quote.account, quote.pair);
+        if (quotes.inFlight(pair.shard()) * BACKLOG_PER_QUOTE
+                >= capacity.limits().shardBacklog()) {
+            return admission.deny(from, quote, Reason.OVERLOADED);
+        } else if (ladder == NONE && !admission.hasRoomFor(from.throttle, quote)) {
+            return admission.deny(from, quote, Reason.AT_CAPACITY);
+        } else if (ladder == NONE && admission.hasTooManyOrders(from, quote)) {
+            return failPastBarrier(from, quote, Reason.TOO_MANY_ORDERS, pastBarrier);
+        }
+        Ladder asked = Ladder.of(quote);
+        long forBids = Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
+        long forAsks = Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
+        if (!canLock(quote, pair, Side.BUY, forBids) || !canLock(quote, pair, Side.SELL, forAsks)) {
+            return state.awaitsReversal(quote.account, quote.account)
+                    ? admission.deny(from, quote, Reason.RESULTS_PENDING)
+                    : failPastBarrier(from, quote, Reason.INSUFFICIENT_FUNDS, pastBarrier);
+        }
+        boolean isCharged = ladder == NONE && admission.isCounted(quote, pair);
+        quote.with(OrderField.LOCKED_BASE, forAsks).locked = forBids;
+        Verdict accepted = accept(from, quote);
+        if (isCharged) {
+            recorder.charge(quotes.standIn(quote.account, quote.pair), from.throttle.keyTag);
+        }
+        return accepted;
+    }
+
+    private boolean isNewest(Request quote) {
+        return Quotes.number(quote) > quotes.quoters.lastNumber(quotes.quoters.find(quote.account, quote.pair));
+    }
+
+    private boolean canLock(Request quote, Pair pair, Side side, long units) {
+        return units == 0 || units <= state.balances.available(quotes.balance(quote.account, pair, side));
+    }
+
+    private Verdict failPastBarrier(Attachment from, Request quote, Reason cause, boolean pastBarrier) {
+        return pastBarrier ? accept(from, Quotes.fail(quote, cause)) : Verdict.WAIT_FOR_MONEY;
+    }
+
+    private Verdict accept(Attachment from, Request request) {
+        return admission.accept(from, request, NONE);
+    }
+}

@@ -1,0 +1,165 @@
+package kestrel.funds;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.funds.tables.Ladders;
+import kestrel.funds.tables.Quoters;
+import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.state.Invariant;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+
+/**
+ * The part of {@link FundsState} that quotes change.
+ *
+ * <p>Each ladder has a <em>stand-in</em> among the orders, with {@link Quotes#ladderId} and no terms. It holds the account's stake
+ * in the shard, and whatever removes an account's or a key's orders pulls the ladder by it.
+ */
+final class QuoteState {
+    private static final Side[] SIDES = Side.values();
+
+    final Quoters quoters;
+    final Ladders ladders;
+
+    private final FundsState state;
+    /** The quotes with levels that each shard has yet to answer. */
+    private final LongArray inFlight;
+
+    private final Request standIn = new Request();
+
+    QuoteState(Memory memory, FundsState state) {
+        this.state = state;
+        quoters = new Quoters(memory);
+        ladders = new Ladders(memory);
+        inFlight = memory.newArray();
+    }
+
+    long inFlight(int shard) {
+        return inFlight.get(shard);
+    }
+
+    int standIn(long account, int pair) {
+        return state.orders.find(account, Quotes.ladderId(pair));
+    }
+
+    int ladderOf(int standIn) {
+        return ladders.find(state.orders.account(standIn), state.orders.pair(standIn));
+    }
+
+    /** For a quote or a protect. Returns the stand-in of a new ladder, or NONE. */
+    int accept(Request request, long ticket) {
+        if (request.action == Action.PROTECT) {
+            quoters.startProtect(quoters.open(request.account, request.pair));
+        } else if (Quotes.verdict(request) != Outcome.TOO_LATE) {
+            quoters.setLastNumber(quoters.open(request.account, request.pair), Quotes.number(request));
+            if (request.placesLevels()) {
+                return place(request, ticket);
+            }
+            onPulling(request.account, request.pair);
+        }
+        return NONE;
+    }
+
+    /** The next quote will find nothing locked. */
+    void onPulling(long account, int pair) {
+        int ladder = ladders.find(account, pair);
+        if (ladder != NONE) {
+            ladders.ask(ladder, Side.BUY, 0);
+            ladders.ask(ladder, Side.SELL, 0);
+        }
+    }
+
+    void apply(LadderChange change) {
+        Pair pair = state.pair(change.pair);
+        int ladder = ladders.find(change.account, change.pair);
+        switch (change.cause) {
+            case QUOTE -> {
+                Invariant.check(ladder != NONE, "a quote has a ladder until it is answered");
+                addInFlight(ladder, pair, -1);
+            }
+            case PROTECT -> quoters.endProtect(quoters.open(change.account, change.pair));
+            case TRIP -> onTrip(change.account, change.pair);
+            case REQUEST, OTHER -> {}
+        }
+        if (ladder == NONE) {
+            return;
+        }
+        ladders.setLevels(ladder, change.standing);
+        for (Side side : SIDES) {
+            if (change.released(side) != 0) {
+                ladders.hold(ladder, side, -change.released(side));
+                state.balances.release(balance(change.account, pair, side), change.released(side));
+            }
+        }
+    }
+
+    /** Only an uncross trades a level at another price than its own. */
+    void fill(int standIn, Side side, long levelPrice, long price, long lots, long fee) {
+        Pair pair = state.pairOf(standIn);
+        long account = state.orders.account(standIn);
+        int ladder = ladderOf(standIn);
+        int balance = balance(account, pair, side);
+        long lock = pair.paid(side, levelPrice, lots);
+        ladders.fill(ladder, side, levelPrice, price, lots);
+        ladders.hold(ladder, side, -lock);
+        state.trade(account, balance, pair, side, price, lots, fee);
+        state.balances.release(balance, lock - pair.paid(side, price, lots));
+    }
+
+    /** Quotes are still in flight only if a split has taken the account away. */
+    void onEnded(int standIn) {
+        int ladder = ladderOf(standIn);
+        inFlight.add(state.pairOf(standIn).shard(), -ladders.quotesInFlight(ladder));
+        ladders.remove(ladder);
+    }
+
+    int balance(long account, Pair pair, Side side) {
+        return state.balances.find(account, pair.paidAsset(side));
+    }
+
+    private int place(Request quote, long ticket) {
+        Pair pair = state.pair(quote.pair);
+        int ladder = ladders.find(quote.account, quote.pair);
+        int added = NONE;
+        if (ladder == NONE) {
+            ladder = ladders.add(quote.account, quote.pair);
+            standIn.limit(quote.account, Quotes.ladderId(quote.pair), quote.pair, Side.BUY, TimeInForce.GTC, 0, 0)
+                    .session = quote.session;
+            added = state.addOrder(standIn, state.balances.firstOf(quote.account), ticket);
+        } else {
+            state.orders.setKeyNumber(standIn(quote.account, quote.pair), state.keyNumberOf(quote));
+        }
+        addInFlight(ladder, pair, 1);
+        Ladder asked = Ladder.of(quote);
+        for (Side side : SIDES) {
+            long locked = Quotes.locked(quote, side);
+            ladders.ask(ladder, side, asked.need(pair, side));
+            if (locked != 0) {
+                ladders.hold(ladder, side, locked);
+                state.balances.lock(balance(quote.account, pair, side), locked);
+            }
+        }
+        return added;
+    }
+
+    private void onTrip(long account, int pair) {
+        int quoter = quoters.open(account, pair);
+        quoters.onTrip(quoter);
+        if (quoters.hasTripped(quoter)) {
+            onPulling(account, pair);
+        }
+    }
+
+    private void addInFlight(int ladder, Pair pair, int quotes) {
+        ladders.addInFlight(ladder, quotes);
+        inFlight.add(pair.shard(), quotes);
+    }
+}

@@ -1,0 +1,196 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Allowance;
+import kestrel.protocol.Fields;
+import kestrel.protocol.Key;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.ResultReader;
+import kestrel.protocol.Words;
+import org.junit.jupiter.api.Test;
+
+class QuoteTest extends Story {
+    QuoteTest() {
+        super(Limits.DEFAULT);
+    }
+
+    @Test
+    void onlyTheIncreaseIsLockedEvenWhileEarlierQuotesAreInFlight() {
+        assertThat(answers(bid(1, 10, 60), bid(2, 10, 100), bid(3, 10, 20), bid(4, 9, 10)))
+                .containsExactly("locked 600", "locked 400", "locked 0", "locked 0");
+        assertThat(openIds()).containsExactly(4L);
+    }
+
+    @Test
+    void aQuoteWaitsForTheMoneyThatAnEarlierOneFrees() {
+        assertThat(answers(bid(1, 10, 100), bid(2, 10, 10), bid(3, 10, 100)))
+                .containsExactly("locked 1000", "locked 0", "locked 900");
+        assertThat(openIds()).containsExactly(3L);
+    }
+
+    @Test
+    void aQuoteThatFailsPullsTheOldPricesAndNamesItsCause() {
+        Ladder.Builder tooMany = Ladder.builder();
+        for (int price = 1; price < 100; price++) {
+            tooMany.bid(price, 1);
+        }
+        List<Request> failing = List.of(
+                bid(2, 10, 101),
+                bid(4, 0, 1),
+                bid(6, 1, 0),
+                bid(8, Long.MAX_VALUE, 2),
+                quote(10, Ladder.builder().bid(Long.MAX_VALUE, 1).bid(1, 1)),
+                quote(12, Ladder.builder().bid(5, 1).ask(5, 1)),
+                quote(14, tooMany),
+                with(bid(16, 1, 1), RequestOptions.NONE.withExpiry(5)),
+                with(bid(18, 1, 1), RequestOptions.NONE.withValidUntil(1)));
+        passMillis(100);
+        List<String> causes = new ArrayList<>();
+        for (Request quote : failing) {
+            assertThat(answers(bid(quote.clientOrderId - 1, 10, 1), quote)).containsExactly("locked 10", "locked 0");
+            assertThat(openIds()).isEmpty();
+            causes.add(outcomes().getLast());
+        }
+        assertThat(causes)
+                .containsExactly(
+                        "insufficient_funds",
+                        "bad_price",
+                        "bad_quantity",
+                        "overflow",
+                        "overflow",
+                        "bad_price",
+                        "too_many_levels",
+                        "bad_time",
+                        "stale");
+    }
+
+    @Test
+    void aQuoteBeyondTheRatePullsEvenWhenCancelsAreBeyondItToo() {
+        FakeClient limited = FakeClient.attached(
+                venue, 0, new Key("limited", "", Key.Access.TRADE, ANN, BOB, new Allowance(1, 0), false), 5);
+        List.of(bid(1, 10, 1), cancel(2, BTC_USD, 99), cancel(3, BTC_USD, 99), bid(4, 11, 1), bid(5, 12, 1))
+                .forEach(limited::send);
+        venue.run();
+
+        assertThat(outcomes()).containsExactly("applied", "rate_limited");
+        assertThat(limited.answer(5)).isEqualTo("rate_limited");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void anOlderQuoteReplacesNeitherANewerOneNorItsPullAfterAFailover() {
+        answers(bid(5, 10, 1), bid(4, 11, 1), quote(3, Ladder.builder()));
+        assertThat(openIds()).containsExactly(5L);
+        answers(quote(9, Ladder.builder()));
+        failOver();
+        answers(bid(8, 10, 1));
+
+        assertThat(outcomes()).containsExactly("applied", "too_late", "too_late", "applied", "too_late");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aMassCancelPullsTheLadderAndTheQuoteBehindItLocksAfresh() {
+        answers(bid(1, 10, 10));
+
+        assertThat(answers(new Request().massCancel(ANN, 2, Request.ALL_PAIRS), bid(3, 10, 10)))
+                .endsWith("locked 100");
+        assertThat(openIds()).containsExactly(3L);
+        answers(new Request().massCancel(ANN, 4, BTC_USD));
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aTimerPullsTheLadder() {
+        client.ask(startTimer(ANN, 0, 500, 0));
+        answers(bid(1, 10, 10));
+        assertThat(openIds()).containsExactly(1L);
+
+        passMillis(1000);
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void afterATripQuotesInFlightDoNothingAndLaterOnesAreRejectedUntilTheNextProtect() {
+        answers(protect(1), bid(2, 10, 10), sell(1, BTC_USD, 10, 3), bid(3, 10, 20));
+        failOver();
+
+        assertThat(outcomes()).endsWith("protection_tripped");
+        assertThat(answers(bid(4, 10, 1), protect(5), bid(6, 10, 1)))
+                .containsExactly("protection_tripped", "locked 0", "locked 10");
+    }
+
+    @Test
+    void aProtectThatIsInFlightEndsATripThatFundsHearsOfLater() {
+        answers(protect(1), bid(2, 10, 10), sell(1, BTC_USD, 10, 3), protect(3));
+
+        assertThat(answers(bid(4, 10, 1))).containsExactly("locked 10");
+        assertThat(openIds()).containsExactly(4L);
+    }
+
+    @Test
+    void aRepeatIsToldFromAnotherLadderUnderItsIdEvenIfItFailed() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        answers(with(bid(1, 10, 500), once));
+
+        assertThat(answers(with(bid(1, 10, 500), once), with(bid(1, 10, 5), once)))
+                .containsExactly("repeated", "duplicate_id");
+    }
+
+    @Test
+    void whatNoLibraryWouldSendIsRejected() {
+        Request garbled = bid(1, 1, 1)
+                .with(RequestOptions.NONE.withFields(Fields.NONE.with(OrderField.LADDER, new byte[] {9, 1})));
+        Request full = bid(1, 1, 1)
+                .with(RequestOptions.NONE.withFields(
+                        Fields.NONE.with(OrderField.LADDER, new byte[Fields.MAX_BYTES - 3])));
+
+        assertThat(answers(
+                        garbled,
+                        full,
+                        Quotes.outdate(bid(2, 1, 1)),
+                        bid(3, 1, 1).with(OrderField.LOCKED_BASE, 5),
+                        buy(4, BTC_USD, 1, 1).with(OrderField.QUOTE_NUMBER, 1)))
+                .containsOnly("unsupported");
+        assertThat(answers(new Request().protect(ANN, 5, BTC_USD, 1, 0), new Request().protect(ANN, 6, BTC_USD, -1, 1)))
+                .containsExactly("bad_time", "bad_quantity");
+    }
+
+    private static Request protect(long id) {
+        return new Request().protect(ANN, id, BTC_USD, 3, 1000);
+    }
+
+    private static Request bid(long id, long price, long lots) {
+        return quote(id, Ladder.builder().bid(price, lots));
+    }
+
+    private static Request quote(long id, Ladder.Builder levels) {
+        return new Request().quote(ANN, id, BTC_USD, levels.build());
+    }
+
+    private static Request with(Request quote, RequestOptions options) {
+        return quote.with(options.withFields(quote.options.fields()));
+    }
+
+    /** Of the quotes so far. */
+    private List<String> outcomes() {
+        List<String> found = new ArrayList<>();
+        for (FakeVenue.Entry entry : venue.shardLogs.getFirst()) {
+            for (ResultReader results = new ResultReader().wrap(entry.read()); results.hasNext(); ) {
+                if (results.next() == LaneRecord.DONE && results.request.isOfLadder()) {
+                    found.add(Words.of(results.outcome));
+                }
+            }
+        }
+        return found;
+    }
+}

@@ -1,0 +1,100 @@
+package kestrel.matching;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LadderChange.Cause;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.ResultWriter;
+import kestrel.protocol.Trade;
+import kestrel.state.FillLimits;
+import kestrel.state.Memory;
+import kestrel.state.PairRegistry;
+
+/**
+ * Pulls a ladder once too much of it has filled. The levels leave the book at once, but the pull is logged after the request
+ * that caused it, so that pair sequence numbers only ever rise in the log.
+ */
+final class MakerProtection {
+    /** A pull counts as this many makers toward the piece of a request that fits an entry. */
+    private static final int MAKERS_PER_PULL = 8;
+
+    private final PairRegistry pairs;
+    private final Quoting quoting;
+    private final WorkBudget budget;
+    private final ResultWriter results;
+    /** In lots, by pair. */
+    private final FillLimits byPair;
+
+    /** The pulls that have yet to be logged. One that has ended no level has yet to be made, too. */
+    private final ArrayDeque<byte[]> unreported = new ArrayDeque<>();
+
+    private final LadderChange queued = new LadderChange();
+    private final Encoder bytes = new Encoder();
+
+    MakerProtection(Memory memory, PairRegistry pairs, Quoting quoting, WorkBudget budget, ResultWriter results) {
+        this.pairs = pairs;
+        this.quoting = quoting;
+        this.budget = budget;
+        this.results = results;
+        byPair = new FillLimits(memory);
+    }
+
+    void set(Pair pair, Request protect) {
+        byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
+        results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair));
+    }
+
+    boolean hasTripped(long account, Pair pair) {
+        return byPair.hasTripped(account, pair.id());
+    }
+
+    /**
+     * Follows a fill of one of the account's levels.
+     *
+     * @param atOnce false for a {@code fok} and an uncross, which finish first
+     */
+    void onFill(long account, Pair pair, Trade trade, long micros, boolean atOnce) {
+        if (byPair.count(account, pair.id(), trade.quantity, micros)) {
+            enqueue(atOnce ? quoting.pull(Cause.TRIP, account, pair) : queued.start(Cause.TRIP, account, pair.id(), 0));
+        }
+    }
+
+    /** Returns false if the entry is full before every pull has been logged. */
+    boolean reportPulls() {
+        for (int count = 0; !unreported.isEmpty(); count++) {
+            if (budget.isEnoughForOne(count * MAKERS_PER_PULL)) {
+                return false;
+            }
+            budget.spend(MAKERS_PER_PULL * WorkBudget.MAKER);
+            LadderChange pull = queued.read(Decoder.of(unreported.remove()));
+            if (pull.ended.isEmpty()) {
+                pull = quoting.pull(Cause.TRIP, pull.account, pairs.get(pull.pair));
+            }
+            pull.pairSeq = pairs.nextPairSeq(pull.pair);
+            results.ladder(pull);
+        }
+        return true;
+    }
+
+    void forEachUnreported(Consumer<LadderChange> action) {
+        unreported.forEach(pull -> action.accept(new LadderChange().read(Decoder.of(pull))));
+    }
+
+    void save(Encoder out) {
+        out.list(unreported, (pull, to) -> to.blob(pull));
+    }
+
+    void load(Decoder in) {
+        unreported.addAll(in.list(Decoder::blob));
+    }
+
+    private void enqueue(LadderChange pull) {
+        pull.write(bytes.clear());
+        unreported.add(bytes.toArray());
+    }
+}

@@ -1,0 +1,231 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.Arrays;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LadderChange.Cause;
+import kestrel.protocol.LevelList;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.state.PairRegistry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes accounts' ladders on the books. Each method returns the record of what it did, which lasts until the next call.
+ *
+ * <p>A quote first gathers all of a side's money in that record's release, and each level that stands takes its lock back out.
+ */
+final class Quoting {
+    private static final Side[] SIDES = Side.values();
+    private static final int TRAITS = Traits.LEVEL | Traits.POST_ONLY;
+
+    private final PairRegistry pairs;
+    private final Books books;
+    private final QuotedLevels levels;
+    private final RestingOrders resting;
+    private final PriceLimits limits;
+    private final Phases phases;
+    private final Overlap overlap;
+    private final WorkBudget budget;
+    private final LadderChange change = new LadderChange();
+
+    // By side, for the quote at hand: the order that each of its levels keeps, if any, and a bit for each of their
+    // seats.
+    private final int[][] kept = new int[SIDES.length][Ladder.MAX_LEVELS];
+    private final int[] seats = new int[SIDES.length];
+
+    Quoting(
+            PairRegistry pairs,
+            Books books,
+            RestingOrders resting,
+            PriceLimits limits,
+            Phases phases,
+            Overlap overlap,
+            WorkBudget budget) {
+        this.pairs = pairs;
+        this.books = books;
+        this.resting = resting;
+        this.limits = limits;
+        this.phases = phases;
+        this.overlap = overlap;
+        this.budget = budget;
+        levels = resting.levels;
+    }
+
+    boolean hasLevels(long account, int pair) {
+        return levels.find(account, pair) != NONE;
+    }
+
+    /** Goes before {@link #place}. Returns false if the entry is full first. See {@link Overlap#extend}. */
+    boolean prepareFor(int pair, Ladder asked, boolean goesOn) {
+        for (Side side : SIDES) {
+            if (asked.count(side) > 0
+                    && phases.collects(pair)
+                    && !overlap.extend(pair, side.opposite(), asked.price(side, 0), goesOn)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    LadderChange place(Pair pair, Request quote, Ladder asked) {
+        start(Cause.QUOTE, quote.account, pair);
+        int owner = levels.open(quote.account, pair.id());
+        for (Side side : SIDES) {
+            change.release(side, Quotes.locked(quote, side));
+            removeUnwanted(pair, owner, side, asked);
+        }
+        for (Side side : SIDES) {
+            placeSide(pair, owner, side, quote, asked);
+        }
+        levels.closeIfEmpty(owner);
+        return change;
+    }
+
+    LadderChange pull(Cause cause, long account, Pair pair) {
+        start(cause, account, pair);
+        int owner = levels.find(account, pair.id());
+        if (owner != NONE) {
+            for (Side side : SIDES) {
+                removeUnwanted(pair, owner, side, Ladder.EMPTY);
+                levels.link(owner, side, NONE, NONE);
+            }
+            levels.closeIfEmpty(owner);
+        }
+        return change;
+    }
+
+    /** Ends one level, and leaves the others. */
+    LadderChange end(Pair pair, int order, Outcome outcome) {
+        start(Cause.REQUEST, books.account(order), pair).release(books.side(order), resting.lockOf(pair, order));
+        list(change.ended, order, outcome);
+        resting.discard(order);
+        return listStanding();
+    }
+
+    /** Changes nothing. */
+    LadderChange describe(Cause cause, long account, Pair pair) {
+        start(cause, account, pair);
+        return listStanding();
+    }
+
+    private LadderChange start(Cause cause, long account, Pair pair) {
+        return change.start(cause, account, pair.id(), pairs.lastPairSeq(pair.id()));
+    }
+
+    /** Leaves the side's list to be linked anew. */
+    private void removeUnwanted(Pair pair, int owner, Side side, Ladder asked) {
+        int count = asked.count(side);
+        int[] keeps = kept[side.ordinal()];
+        Arrays.fill(keeps, 0, count, NONE);
+        seats[side.ordinal()] = 0;
+        int index = 0;
+        for (int order = levels.first(owner, side); order != NONE; order = levels.next(order)) {
+            long price = books.price(order);
+            long open = books.open(order);
+            change.release(side, pair.paid(side, price, open));
+            while (index < count && Ladder.isBetter(side, asked.price(side, index), price)) {
+                index++;
+            }
+            if (index < count && asked.price(side, index) == price && asked.lots(side, index) <= open) {
+                keeps[index] = order;
+                seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));
+            } else {
+                drop(order, Outcome.CANCELLED);
+            }
+        }
+    }
+
+    private void placeSide(Pair pair, int owner, Side side, Request quote, Ladder asked) {
+        int last = NONE;
+        boolean isShort = false;
+        // What does not keep a level out keeps none out that is further from the other side.
+        boolean isClear = false;
+        for (int index = 0; index < asked.count(side); index++) {
+            long price = asked.price(side, index);
+            long lots = asked.lots(side, index);
+            long lock = pair.paid(side, price, lots);
+            int order = kept[side.ordinal()][index];
+            Outcome obstacle = null;
+            if (order == NONE && !isClear) {
+                obstacle = obstacle(pair, quote.account, side, price);
+                isClear = obstacle == null;
+            }
+            if (obstacle == null && (isShort || lock > change.released(side))) {
+                isShort = true;
+                obstacle = Outcome.SHORT_LOCK;
+            }
+            if (obstacle == null) {
+                change.release(side, -lock);
+                order = order == NONE ? add(quote, side, price, lots) : keep(order, lots);
+                levels.link(owner, side, last, order);
+                last = order;
+            } else if (order == NONE) {
+                change.ended.add(quote.clientOrderId, side, price, lots, 0, 0, obstacle);
+            } else {
+                drop(order, obstacle);
+            }
+        }
+        levels.link(owner, side, last, NONE);
+        budget.spend(asked.count(side) * WorkBudget.LEVEL);
+    }
+
+    private @Nullable Outcome obstacle(Pair pair, long account, Side side, long price) {
+        if (phases.collects(pair.id())) {
+            return books.ownFront(account, pair.id(), side.opposite(), price) != NONE ? Outcome.SELF_TRADE : null;
+        } else if (books.front(pair.id(), side.opposite(), price) != NONE) {
+            return Outcome.WOULD_CROSS;
+        }
+        return PriceLimits.isBeyond(side, price, limits.collar(pair, side)) ? Outcome.PRICE_COLLAR : null;
+    }
+
+    private int add(Request quote, Side side, long price, long lots) {
+        int seat = Integer.numberOfTrailingZeros(~seats[side.ordinal()]);
+        seats[side.ordinal()] |= 1 << seat;
+        int order = books.add(
+                quote.account, QuotedLevels.key(quote.pair, side, seat), quote.pair, side, price, lots, lots, TRAITS);
+        levels.name(order, quote.clientOrderId);
+        if (phases.collects(quote.pair)) {
+            overlap.onJoined(order);
+        }
+        change.standing.add(quote.clientOrderId, side, price, lots, 0, 0, null);
+        return order;
+    }
+
+    private int keep(int order, long lots) {
+        if (lots < books.open(order)) {
+            books.shrink(order, books.open(order) - lots);
+        }
+        list(change.standing, order, null);
+        return order;
+    }
+
+    private void drop(int order, Outcome outcome) {
+        budget.spend(WorkBudget.LEVEL);
+        list(change.ended, order, outcome);
+        resting.remove(order);
+    }
+
+    private LadderChange listStanding() {
+        int owner = levels.find(change.account, change.pair);
+        for (Side side : SIDES) {
+            for (int order = levels.first(owner, side); order != NONE; order = levels.next(order)) {
+                budget.spend(WorkBudget.LEVEL);
+                list(change.standing, order, null);
+            }
+        }
+        return change;
+    }
+
+    private void list(LevelList into, int order, @Nullable Outcome outcome) {
+        long total = books.total(order);
+        long filled = total - books.open(order);
+        long value = filled == 0 ? 0 : resting.describe(order).filledValue();
+        into.add(levels.quoteId(order), books.side(order), books.price(order), total, filled, value, outcome);
+    }
+}

@@ -1,0 +1,52 @@
+package kestrel.simulator;
+
+import java.util.random.RandomGenerator;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+
+/** Quotes, pulls and protects. Few prices and sizes make kept levels, crossing ones and trips common. */
+final class QuoteMix {
+    private QuoteMix() {}
+
+    static Request next(RandomGenerator random, long account, long id, int pair) {
+        int roll = random.nextInt(100);
+        if (roll < 2) {
+            return new Request().protect(account, id, pair, 0, 0);
+        } else if (roll < 18) {
+            return new Request()
+                    .protect(account, id, pair, random.nextLong(1, 2 * RequestMix.MOST_LOTS), random.nextInt(1, 500));
+        } else if (roll < 25) {
+            return new Request().quote(account, id, pair, Ladder.EMPTY);
+        }
+        Ladder.Builder levels = levels(random);
+        switch (roll) {
+            case 25 -> levels.bid(1, 1L << 40);
+            case 26 -> levels.bid(1, 1).bid(1, 2);
+            default -> {}
+        }
+        Request quote = new Request().quote(account, id, pair, levels.build());
+        return switch (roll) {
+            case 27 -> Quotes.fail(quote, Reason.OFF_TICK);
+            case 28, 29 -> quote.with(OrderField.QUOTE_NUMBER, random.nextLong(1, id + 1));
+            default -> quote;
+        };
+    }
+
+    private static Ladder.Builder levels(RandomGenerator random) {
+        Ladder.Builder levels = Ladder.builder();
+        long middle = RequestMix.MIDDLE_TICKS + random.nextInt(-2, 3);
+        int depth = random.nextInt(30) == 0 ? Ladder.MAX_LEVELS : random.nextInt(1, 5);
+        for (Side side : Side.values()) {
+            for (int step = 1; step <= depth; step++) {
+                if (random.nextInt(5) > 0) {
+                    levels.add(side, side == Side.BUY ? middle - step : middle + step, random.nextInt(1, 5));
+                }
+            }
+        }
+        return levels;
+    }
+}

@@ -11,6 +11,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.cluster.Sizing;
 import kestrel.operations.Growth;
 import kestrel.pipeline.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,17 @@ public final class InitCommand implements Runnable {
     @Option(names = "--host", paramLabel = "NAME=HOST", description = "Puts one process on a host. May be repeated.")
     Map<String, String> hostOf = new LinkedHashMap<>();
 
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Lay the cluster out to keep this many requests a second without any one zone.")
+    @Nullable
+    Long rate;
+
+    @Option(names = "--host-cores", paramLabel = "N", description = "With --rate: the cores of each host. Default: 4.")
+    @Nullable
+    Integer hostCores;
+
     /** {@link kestrel.cluster.ClusterFile} says when to turn this and {@code --tls} on. */
     @Option(names = "--test", description = "Allow bench and chaos to send made-up money and orders to this cluster.")
     boolean test;
@@ -61,6 +73,11 @@ public final class InitCommand implements Runnable {
         }
         if (plan.basePort == 0 && !(hosts.isEmpty() && hostOf.isEmpty())) {
             plan.basePort = BASE_PORT_FOR_HOSTS;
+        }
+        if (rate != null) {
+            options.size(plan, new Sizing(rate, hostCores == null ? Sizing.CORES_PER_PROCESS : hostCores));
+        } else if (hostCores != null) {
+            throw new CommandException("--host-cores goes with --rate");
         }
         ClusterFolder folder = ClusterFolder.create(dir.path, plan, options.listing(plan));
         for (ProcessSpec member : folder.members()) {

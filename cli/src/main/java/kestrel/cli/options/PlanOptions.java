@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
+import kestrel.cluster.Sizing;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,12 @@ public final class PlanOptions {
 
     public ClusterPlan plan() {
         return shape.plan(layout);
+    }
+
+    /** Counts that the options give stay, if they are higher. */
+    public void size(ClusterPlan plan, Sizing sizing) {
+        shape.partitions = Math.max(shape.partitions, sizing.partitions());
+        sizing.fit(plan, shape.partitions);
     }
 
     public Listing listing(ClusterPlan plan) {

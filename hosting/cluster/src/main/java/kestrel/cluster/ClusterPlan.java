@@ -169,7 +169,7 @@ public final class ClusterPlan {
         return chosen;
     }
 
-    private String zone(String host) {
+    String zone(String host) {
         return zoneOf.getOrDefault(host, host);
     }
 

@@ -12,6 +12,7 @@ final class HostChooser {
     private final List<String> hosts;
     private final UnaryOperator<String> zoneOf;
     private final Map<String, Integer> loads = new HashMap<>();
+    private final Map<String, Integer> zoneLoads = new HashMap<>();
 
     HostChooser(List<String> hosts, UnaryOperator<String> zoneOf) {
         this.hosts = hosts;
@@ -21,6 +22,7 @@ final class HostChooser {
     /** Counts a process that was placed by name, before any is chosen. */
     void reserve(String host) {
         loads.merge(host, 1, Integer::sum);
+        zoneLoads.merge(zoneOf.apply(host), 1, Integer::sum);
     }
 
     /**
@@ -36,7 +38,8 @@ final class HostChooser {
         Comparator<String> byZone = Comparator.comparing(host -> inZone.getOrDefault(zoneOf.apply(host), 0));
         Comparator<String> byLoad = Comparator.comparing(host -> loads.getOrDefault(host, 0));
         Comparator<String> order = Comparator.<String, Integer>comparing(host -> onHost.getOrDefault(host, 0))
-                .thenComparing(copies ? byZone.thenComparing(byLoad) : byLoad.thenComparing(byZone));
+                .thenComparing(copies ? byZone.thenComparing(byLoad) : byLoad.thenComparing(byZone))
+                .thenComparing(host -> zoneLoads.getOrDefault(zoneOf.apply(host), 0));
         List<String> fixedFirst = new ArrayList<>(names);
         fixedFirst.sort(Comparator.comparing(name -> !fixed.containsKey(name)));
         for (String name : fixedFirst) {

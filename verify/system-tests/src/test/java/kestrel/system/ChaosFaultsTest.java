@@ -15,6 +15,7 @@ class ChaosFaultsTest {
         "kill-gateway --door http, reconnects",
         "kill-funds-leader --door http, faults",
         "torn-tail-funds-leader, faults",
+        "lose-zone --partitions 2, leaders_lost",
         "old-disk-matching, faults",
         "lose-shard, rebuilt_shards",
         "cut-from-gateways, elections"

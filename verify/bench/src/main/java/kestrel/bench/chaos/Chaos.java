@@ -65,6 +65,7 @@ public final class Chaos {
         }
         tuning.putAll(plan.tuning.overrides());
         plan.tuning = new Tuning(tuning);
+        scenario.layOut(plan);
     }
 
     public Summary run(Target target, Settings settings, Scale scale) {
@@ -94,6 +95,7 @@ public final class Chaos {
         all.put("random", new RandomMix());
         all.put("overload", new Overload());
         all.put("lose-shard", new LostShard());
+        all.put("lose-zone", new ZoneLoss());
         all.put("long-run", new LongRun());
         all.put("snapshot-stall", new SnapshotStall());
         all.put("replay-storm", new ReplayStorm(ReplayStorm.Variant.ALL));

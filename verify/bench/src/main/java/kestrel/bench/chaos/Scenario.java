@@ -3,6 +3,7 @@ package kestrel.bench.chaos;
 import java.time.Duration;
 import java.util.Map;
 import kestrel.bench.Settings;
+import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.spec.Setting;
 
@@ -20,6 +21,9 @@ interface Scenario {
 
     /** Adapts the traffic to the story, and returns the cluster's settings, which the user's own override. */
     Map<Setting, Long> arrange(Settings settings, Scale scale);
+
+    /** Adapts the cluster's hosts and counts to the story. */
+    default void layOut(ClusterPlan plan) {}
 
     void play(Stage stage, Scale scale);
 

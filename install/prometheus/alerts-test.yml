@@ -276,6 +276,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelBackupOverdue"}', value: 1}
 
+  - name: the standby falls silent and is detached, and then the witness goes
+    interval: 1m
+    input_series:
+      - series: 'kestrel_standby_lag_seconds{job="kestrel", cluster="c", process="funds-0", role="funds"}'
+        values: 0 0 60 120 180 240 300 360
+      - series: 'kestrel_standby_attached{job="kestrel", cluster="c", process="funds-0", role="funds"}'
+        values: 1 1 1 0 0 0 0 0
+      - series: 'kestrel_standby_ready{job="kestrel", cluster="c", process="funds-0", role="funds"}'
+        values: 1 1 0 0 0 0 0 0
+      - series: 'kestrel_witness_reached{job="kestrel", cluster="c", process="funds-0", role="funds"}'
+        values: 1 1 1 1 1 0 0 0
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KestrelStandbyBehind"}', value: 1}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="KestrelStandbyNotReady"}', value: 1}
+          - {labels: '{alertname="KestrelWitnessUnreachable"}', value: 1}
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

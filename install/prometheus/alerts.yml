@@ -155,6 +155,26 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.process }} has no recent backup, so a restore would take long"
           action: Its output names the cause, and so does kestrel backup on its host.
+      - alert: KestrelStandbyBehind
+        expr: max by (cluster) (kestrel_standby_lag_seconds and kestrel_standby_attached == 1) > 2
+        labels: {severity: page}
+        annotations:
+          summary: The standby site is silent or far behind, so transfers, freezes and revocations are not being confirmed
+          action: Run kestrel standby status at both sites. If the standby will stay away, run kestrel standby detach.
+      - alert: KestrelStandbyNotReady
+        expr: max by (cluster) (kestrel_standby_ready) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The standby site could not take over
+          action: kestrel standby status says why.
+      - alert: KestrelWitnessUnreachable
+        expr: min by (cluster) (kestrel_witness_reached) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A funds member cannot read the witness, so the loss of either site would stop trading
+          action: kestrel standby status gives the cause. Restart nothing at the standby meanwhile.
       - alert: KestrelCertificateEnding
         expr: kestrel_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -17,6 +17,7 @@ import kestrel.cli.host.PartitionCommand;
 import kestrel.cli.host.ProcessCommand;
 import kestrel.cli.host.RestartCommands;
 import kestrel.cli.host.ShardCommand;
+import kestrel.cli.host.StandbyCommand;
 import kestrel.cli.host.StatusCommand;
 import kestrel.cli.host.TargetsCommand;
 import kestrel.cli.host.UpCommand;
@@ -111,6 +112,7 @@ public final class Main {
                 ProcessCommand.class,
                 ShardCommand.class,
                 PartitionCommand.class,
+                StandbyCommand.class,
                 BackupCommands.Take.class,
                 BackupCommands.Rebuild.class,
                 BackupCommands.Force.class,

@@ -88,6 +88,21 @@ final class Picture {
             writeAssets(out);
         }
         writeRestrictions(out);
+        writeStandby(out);
+    }
+
+    /** Only a leader whose venue has a standby gives its figures. */
+    private void writeStandby(Json out) {
+        round.answers().values().stream()
+                .filter(vitals -> !vitals.all(Vital.STANDBY_LAG_SECONDS).isEmpty())
+                .findFirst()
+                .ifPresent(leader -> out.name("standby")
+                        .object()
+                        .number("lag_ms", leader.sum(Vital.STANDBY_LAG_SECONDS) / 1000)
+                        .flag("attached", leader.sum(Vital.STANDBY_ATTACHED) > 0)
+                        .flag("ready", leader.sum(Vital.STANDBY_READY) > 0)
+                        .flag("witness_reached", leader.sum(Vital.WITNESS_REACHED) > 0)
+                        .endObject());
     }
 
     private void writeRestrictions(Json out) {

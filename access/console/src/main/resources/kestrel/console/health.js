@@ -33,10 +33,19 @@ function outage(state) {
   return stopped.length > 0 && `Orders are refused on ${plural(stopped.length, 'shard')} of ${state.shards.length}${why}`;
 }
 
+function standbyTrouble({standby}) {
+  if (!standby) return false;
+  if (!standby.attached) return 'Trading goes on, but the standby site is detached, and cannot be promoted';
+  if (standby.lag_ms >= 1000) return `Trading goes on, but transfers wait for the standby site, which is ${count(standby.lag_ms)} ms behind`;
+  if (!standby.ready) return 'Trading goes on, but the standby site is not ready: see kestrel standby status';
+  return !standby.witness_reached && 'Trading goes on, but the witness is out of reach, so losing the standby site would stop it';
+}
+
 /** What trading could go on in spite of. */
 function weakness(state) {
   const those = test => state.processes.filter(process => test(process) && !isBeingAdded(process, state));
   if (!isSettling(state)) return 'Trading goes on, but nothing is being settled';
+  if (standbyTrouble(state)) return standbyTrouble(state);
   const away = those(process => process.state !== 'live');
   if (away.length) return `Trading goes on without ${names(away)}`;
   const sick = those(process => process.sick);
@@ -64,7 +73,8 @@ export function verdict(state) {
   if (stoppages.length) return ['bad', [...stoppages, ...isSettling(state) ? [] : ['Nothing is being settled']].join('. ')];
   const trouble = weakness(state);
   if (trouble) return ['warn', closed.length ? `Only ${some}. ${trouble}` : trouble];
-  const live = `All ${state.processes.length} processes are live`;
+  const standby = state.standby ? `, with the standby site ${count(state.standby.lag_ms)} ms behind` : '';
+  const live = `All ${state.processes.length} processes are live${standby}`;
   return closed.length ? ['warn', `${live}, and ${some}`] : ['good', live];
 }
 

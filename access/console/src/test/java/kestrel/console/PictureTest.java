@@ -13,19 +13,17 @@ import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
-import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.web.Json;
 import org.junit.jupiter.api.Test;
 
 class PictureTest {
     private static final Venue VENUE = new Venue(
-            1,
-            new Listing(1, 1, List.of(new Asset(0, "USD", 0)), List.of()),
-            List.of(),
-            new Placement(List.of(List.of("matching-0"), List.of("settlement-0"))),
-            List.of(150L, 7777L),
-            Rulebook.LATEST);
+                    1,
+                    new Listing(1, 1, List.of(new Asset(0, "USD", 0)), List.of()),
+                    List.of(),
+                    new Placement(List.of(List.of("matching-0"), List.of("settlement-0"))))
+            .withFrozen(List.of(150L, 7777L));
 
     @Test
     void aKeyForAllAccountsSeesEveryFreezeAndTheTotals() {

@@ -7,17 +7,22 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway process. It holds nothing that matters: a client that loses it resumes on another. */
 public final class Gateway implements Agent {
+    public static final String MOVED = "the venue has moved to its other site, so this gateway stops";
+
     /** How long a new gateway waits for missing shards before it serves the pairs that it can. */
     private static final long START_GRACE_NANOS = 2_000_000_000;
 
@@ -48,6 +53,10 @@ public final class Gateway implements Agent {
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
         leaders.onVenue(this::followVenue);
+        // Every kind of client tries its next gateway once its connection closes.
+        mesh.on(MessageType.SITE_ENDED, (_, _) -> {
+            throw new ConfigurationException(MOVED);
+        });
     }
 
     Gateway(Platform platform, Network network, Backend backend, Address address, Limits limits, MemoryBudget memory) {
@@ -65,6 +74,12 @@ public final class Gateway implements Agent {
     /** Whether it lets clients log on. Once true it stays so, and clients hear what it cannot reach. */
     public boolean isLive() {
         return live;
+    }
+
+    /** Whether its site is a standby. It then serves nobody, and opens once that is promoted. */
+    public boolean standsBy() {
+        Venue venue = backend.venue();
+        return venue != null && venue.sites().stage() == Sites.Stage.FOLLOWING;
     }
 
     /** The listener hears the venue when the gateway goes live, and at each change from then on. */
@@ -106,7 +121,7 @@ public final class Gateway implements Agent {
     }
 
     public void report(Vitals out) {
-        out.add(Vital.LIVE, live);
+        out.add(Vital.LIVE, live || standsBy());
         // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
         boolean reachesFunds =
                 services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
@@ -126,7 +141,7 @@ public final class Gateway implements Agent {
     @Override
     public long step(long nowNanos) {
         Venue venue = backend.venue();
-        if (venue != null && services == null) {
+        if (venue != null && services == null && !standsBy()) {
             services = new Services(backend, venue, lease, door.memory, platform::crowdedShare);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }

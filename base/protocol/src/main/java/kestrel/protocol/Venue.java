@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param rulebook the active one. Each partition begins it in its next batch
  */
 public record Venue(
-        long version, Listing listing, List<Key> keys, Placement placement, List<Long> frozen, Rulebook rulebook) {
+        long version,
+        Listing listing,
+        List<Key> keys,
+        Placement placement,
+        List<Long> frozen,
+        Rulebook rulebook,
+        Sites sites) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
     /** Ordinals are the tags, so new ones go last. */
     private enum Extra implements Field {
         /** Absent for {@link Rulebook#BASE}, and so from the venues of earlier releases. */
-        RULEBOOK;
+        RULEBOOK,
+        SITES;
 
         @Override
         public int tag() {
@@ -29,15 +36,15 @@ public record Venue(
 
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of(), Rulebook.LATEST);
+        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -53,19 +60,23 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next);
+        return new Venue(version, listing, keys, placement, frozen, next, sites);
+    }
+
+    public Venue withSites(Sites next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next);
     }
 
     public @Nullable Key key(String id) {
@@ -74,6 +85,9 @@ public record Venue(
 
     public void write(Encoder out) {
         Fields extra = Fields.NONE.with(Extra.RULEBOOK, rulebook == Rulebook.BASE ? 0 : rulebook.version());
+        if (!sites.equals(Sites.FIRST)) {
+            extra = extra.with(Extra.SITES, sites.write(new Encoder()).toArray());
+        }
         if (!extra.isEmpty() || version == HAS_FIELDS) {
             extra.write(out.varint(HAS_FIELDS));
         }
@@ -95,7 +109,14 @@ public record Venue(
         long named = extra.number(Extra.RULEBOOK);
         Rulebook rulebook = named == 0 ? Rulebook.BASE : Rulebook.named(named);
         var _ = extra.known(in, "the venue", Extra.values().length);
+        byte[] sites = extra.bytes(Extra.SITES);
         return new Venue(
-                version, Listing.read(in), in.list(Key::read), Placement.read(in), in.list(Decoder::varint), rulebook);
+                version,
+                Listing.read(in),
+                in.list(Key::read),
+                Placement.read(in),
+                in.list(Decoder::varint),
+                rulebook,
+                sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)));
     }
 }

@@ -22,6 +22,11 @@ public interface LeaderContext {
      */
     void reply(int origin, Encoder message);
 
+    /** As {@link #reply}, but it also waits until an attached standby site has the batch. Later replies may pass it. */
+    default void replyLasting(int origin, Encoder message) {
+        reply(origin, message);
+    }
+
     /** Has the open batch sealed soon even if it is empty, for a leader that holds something back until the seal. */
     void requestSeal();
 

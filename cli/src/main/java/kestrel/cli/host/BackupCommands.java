@@ -1,6 +1,5 @@
 package kestrel.cli.host;
 
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
+import kestrel.cli.output.LossRows;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -267,16 +267,7 @@ public final class BackupCommands {
 
         private static void write(Losses losses, Path file) {
             try (CsvOutput out = CsvOutput.toFile(file, Losses.HEADER)) {
-                for (List<Object> row : losses.rows()) {
-                    for (Object cell : row) {
-                        var _ = switch (cell) {
-                            case BigDecimal amount -> out.decimal(amount);
-                            case String text when text.isEmpty() -> out.empty();
-                            default -> out.anyText(cell.toString());
-                        };
-                    }
-                    out.endRow();
-                }
+                LossRows.write(losses, out);
             }
         }
     }

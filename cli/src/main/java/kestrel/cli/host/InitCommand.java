@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(name = "init", description = "Creates a cluster for any hosts, and prints where each process runs.")
 public final class InitCommand implements Runnable {
     /** Ports that are free here say nothing of other hosts. */
-    private static final int BASE_PORT_FOR_HOSTS = 7400;
+    static final int BASE_PORT_FOR_HOSTS = 7400;
 
     @Mixin
     DirOption dir = new DirOption();
@@ -88,7 +88,7 @@ public final class InitCommand implements Runnable {
         }
     }
 
-    private static String withoutZone(String text, ClusterPlan plan) {
+    static String withoutZone(String text, ClusterPlan plan) {
         Growth.Place place = Arguments.place(text, 0);
         if (text.contains("/")
                 && !plan.zoneOf.computeIfAbsent(place.host(), _ -> place.zone()).equals(place.zone())) {

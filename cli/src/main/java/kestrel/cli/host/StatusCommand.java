@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -13,6 +14,7 @@ import kestrel.cli.options.DirOption;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessState;
+import kestrel.cluster.SitesView;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Sickness;
@@ -45,9 +47,11 @@ public final class StatusCommand implements Runnable {
                     .filter(state -> state.status() != null)
                     .map(ProcessState::name)
                     .toList());
+            Optional<SitesView> sites =
+                    cluster.sites().filter(view -> !view.sentences().isEmpty());
             System.out.println(
                     json
-                            ? json(cluster.folder(), states, auctions)
+                            ? json(cluster.folder(), states, auctions, sites)
                             : table(states)
                                     + deadEnds(states)
                                     + lines(states, ProcessState::waits)
@@ -55,6 +59,8 @@ public final class StatusCommand implements Runnable {
                                     + sickness(states)
                                     + releases(states)
                                     + auctions(auctions)
+                                    + sites.map(view -> "\n\n" + String.join("\n", view.sentences()))
+                                            .orElse("")
                                     + doors(cluster.folder()));
         }
     }
@@ -156,7 +162,8 @@ public final class StatusCommand implements Runnable {
                 .stripTrailing();
     }
 
-    private static String json(ClusterFolder folder, List<ProcessState> states, Map<String, Long> auctions) {
+    private static String json(
+            ClusterFolder folder, List<ProcessState> states, Map<String, Long> auctions, Optional<SitesView> sites) {
         ObjectNode root = JsonNodeFactory.instance.objectNode();
         ArrayNode processes = root.putArray("processes");
         for (ProcessState state : states) {
@@ -197,6 +204,7 @@ public final class StatusCommand implements Runnable {
         ArrayNode collecting = root.putArray("auctions");
         auctions.forEach((pair, endsAt) ->
                 collecting.addObject().put("pair", pair).put("paused_until_us", endsAt == 0 ? null : endsAt));
+        root.set("standby", sites.map(StandbyCommand::json).orElse(null));
         return root.toString();
     }
 

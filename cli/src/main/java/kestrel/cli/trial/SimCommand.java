@@ -10,6 +10,7 @@ import kestrel.simulator.Batch;
 import kestrel.simulator.PreviousRelease;
 import kestrel.simulator.Result;
 import kestrel.simulator.Run;
+import kestrel.simulator.TwoSites;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,6 +57,10 @@ public final class SimCommand implements Runnable {
     @Nullable
     Path upgradeFrom;
 
+    /** It is off since these are other stories, with twice the machines (journal/standby.md). Use it after a change to the consensus. */
+    @Option(names = "--sites", description = "Run two sites and a witness through outages and promotions instead.")
+    boolean withSites;
+
     @Option(names = "--until-failure", description = "Start no more runs once one has failed.")
     boolean untilFailure;
 
@@ -70,6 +75,10 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
+        if (withSites && (machines != 0 || withFix || withAuctions || withQuotes || upgradeFrom != null)) {
+            throw new CommandException(
+                    "--sites does not go with --machines, --fix, --auctions, --quotes or --upgrade-from");
+        }
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
         System.out.println(batch.summary());
@@ -78,10 +87,12 @@ public final class SimCommand implements Runnable {
                     + " runs failed; for a trace, run: kestrel sim --seed "
                     + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
                     + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "") + (withQuotes ? " --quotes" : "")
+                    + (withSites ? " --sites" : "")
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
         if (machines == 0
+                && !withSites
                 && runs >= Batch.RUNS_THAT_REACH_EVERY_PATH
                 && !batch.missedPaths().isEmpty()) {
             throw new CommandException("no run reached " + batch.missedPaths());
@@ -123,6 +134,9 @@ public final class SimCommand implements Runnable {
         }
         if (withQuotes) {
             return Run.withQuotes(oneSeed, machines, withFix, withAuctions, trace);
+        }
+        if (withSites) {
+            return TwoSites.forSeed(oneSeed, trace);
         }
         return withAuctions
                 ? Run.withAuctions(oneSeed, machines, withFix, trace)

@@ -75,6 +75,13 @@ final class Announcer {
         }
     }
 
+    void tellOfMove() {
+        for (Link watcher : watchers) {
+            watcher.begin(MessageType.SITE_ENDED);
+            watcher.send();
+        }
+    }
+
     private void sendLeader(Link to) {
         to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk).flag(stalled);
         to.send();

@@ -116,7 +116,12 @@ final class Decider implements LeaderContext {
 
     @Override
     public void reply(int origin, Encoder message) {
-        replies.varint(origin).blob(message);
+        Replies.write(origin, false, message, replies);
+    }
+
+    @Override
+    public void replyLasting(int origin, Encoder message) {
+        Replies.write(origin, true, message, replies);
     }
 
     @Override

@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
@@ -13,6 +14,7 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
@@ -20,12 +22,18 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.SitePlanner;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteSpec;
+import kestrel.replication.site.SiteStatus;
+import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.StopLeases;
 import kestrel.state.Memory;
@@ -40,6 +48,10 @@ public final class FundsReplica extends Replica {
     private final SplitSteps splitSteps;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
+    private final SitePlanner sitePlanner;
+
+    /** Null unless its site is a standby that has not been promoted. */
+    private @Nullable StandbyMember standby;
 
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
@@ -54,11 +66,12 @@ public final class FundsReplica extends Replica {
             Leaders leaders,
             Condition condition,
             Fence fence,
+            SiteSpec site,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
-        super(host, leaders, condition, fence, partition, machines, archive);
-        publisher = new VenuePublisher(leaders);
+        super(host, leaders, condition, fence, site, partition, machines, archive);
+        publisher = new VenuePublisher(leaders, site);
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
@@ -68,6 +81,9 @@ public final class FundsReplica extends Replica {
         splitSteps = new SplitSteps(group, leaders);
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
+        sitePlanner = new SitePlanner(group, lease);
+        standby = site.standby() == null ? null : new StandbyMember(group, site, store, census, new StandbyFrame(this));
+        serveSites(host.mesh());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {
                 sequencer.onMessage(from, message);
@@ -108,13 +124,14 @@ public final class FundsReplica extends Replica {
                 append(new BatchWriter(0), leader, led);
             }
         } else if (applied != null) {
-            sequencer = newSequencer();
+            beginToLead(leader, led);
         }
         if (sequencer != null && clock.isSet()) {
             // Gateways must have a venue before any reply that was decided under it.
             publisher.publish(state, visible());
             announcer.announceVenue();
-            sequencer.step(nowNanos);
+            sequencer.step(nowNanos, lease.copied());
+            sitePlanner.onCommit(led.commit());
         }
         return false;
     }
@@ -122,7 +139,7 @@ public final class FundsReplica extends Replica {
     @Override
     public long work(long nowNanos) {
         laneReaders.onShown(watermark());
-        long deadline = super.work(nowNanos);
+        long deadline = Math.min(super.work(nowNanos), standby == null ? Agent.IDLE : standby.flush(nowNanos));
         return newcomer != null && newcomer.isAtFork(log, state) ? nowNanos : deadline;
     }
 
@@ -153,6 +170,7 @@ public final class FundsReplica extends Replica {
         if (sequencer != null) {
             sequencer.close();
             sequencer = null;
+            sitePlanner.onLeadLost();
         }
     }
 
@@ -169,7 +187,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     boolean hasJoined() {
-        return newcomer == null;
+        return newcomer == null && standby == null;
     }
 
     @Override
@@ -187,7 +205,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     public boolean isLive() {
-        return newcomer != null ? newcomer.isReady() : super.isLive();
+        return standby != null ? standby.isLive() : newcomer != null ? newcomer.isReady() : super.isLive();
     }
 
     @Override
@@ -206,6 +224,9 @@ public final class FundsReplica extends Replica {
     public void onClosing() {
         if (newcomer != null) {
             newcomer.close();
+        }
+        if (standby != null) {
+            standby.onClosing();
         }
         super.onClosing();
     }
@@ -254,11 +275,14 @@ public final class FundsReplica extends Replica {
 
     @Override
     boolean tryToJoin() {
-        Newcomer.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
+        Newcomer.Outcome outcome = standby != null
+                ? follow(standby)
+                : Objects.requireNonNull(newcomer).step(log, state);
         if (outcome == Newcomer.Outcome.WAITS) {
             return false;
         }
         newcomer = null;
+        standby = null;
         if (log != null) {
             consensus.open(log);
         }
@@ -266,6 +290,70 @@ public final class FundsReplica extends Replica {
             consensus.found();
         }
         return true;
+    }
+
+    private Newcomer.Outcome follow(StandbyMember member) {
+        if (!member.step(group.host.platform().nanos())) {
+            return Newcomer.Outcome.WAITS;
+        }
+        return member.hasCaughtUp() ? Newcomer.Outcome.FOUNDS : Newcomer.Outcome.RECOVERS;
+    }
+
+    private void serveSites(Mesh mesh) {
+        mesh.onCall(
+                MessageType.ASK_SITES, (_, answer) -> answer.accept(siteStatus().write()));
+        mesh.onCall(MessageType.CHANGE_SITES, (question, answer) -> {
+            Consumer<String> tell = why -> answer.accept(new Encoder().text(why));
+            if (standby != null) {
+                standby.onRequest(SiteRequest.read(question), tell);
+            } else {
+                sitePlanner.onRequest(SiteRequest.read(question), sequencer == null ? null : sequencer.venue(), tell);
+            }
+        });
+        mesh.onCall(MessageType.ASK_COMMIT, (_, answer) -> {
+            if (sequencer == null || log == null) {
+                answer.accept(new Encoder(0));
+            } else {
+                sitePlanner.onAskCommit(log.log.end(), answer);
+                sequencer.passStamp(log.lastStamp() + 1);
+            }
+        });
+    }
+
+    @Override
+    public SiteStatus siteStatus() {
+        if (standby != null) {
+            return standby.status();
+        }
+        // A leader speaks for its site only once what it has decided of the two has committed.
+        Venue venue = leaders.venue();
+        if (venue != null && venue.sites().stage() == Sites.Stage.FOLLOWING) {
+            return lease.status(SiteStatus.Part.TAKES_OVER);
+        }
+        boolean speaks = sequencer != null
+                && venue != null
+                && venue.sites().equals(sequencer.venue().sites());
+        return lease.status(speaks ? SiteStatus.Part.LEADS : SiteStatus.Part.VOTES);
+    }
+
+    private void beginToLead(Leader leader, ReplicatedLog led) {
+        Venue logged = Objects.requireNonNull(Objects.requireNonNull(state).venue());
+        if (!site.runs(logged)) {
+            // In a leadership of its own, since that one is wired to the other site's processes.
+            Sequencer once = newSequencer();
+            once.configure(site.takeOver(
+                    logged,
+                    led.lastStamp(),
+                    clock.micros(),
+                    group.host.platform().random()));
+            once.close();
+            group.note("takes the venue over from the other site");
+        } else if (logged.sites().stage() != Sites.Stage.HANDED_OVER) {
+            sequencer = newSequencer();
+        } else if (leader.needsEntry()) {
+            // An earlier leader's hand-over commits only with an entry of this term.
+            append(new BatchWriter(0), leader, led);
+        }
     }
 
     private void tendSplit(long nowNanos) {
@@ -298,6 +386,9 @@ public final class FundsReplica extends Replica {
     private void reconfigure(Sequencer leading, long nowNanos) {
         Venue current = leading.venue();
         Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
+        if (next == null && group.partition == 0 && admitted) {
+            next = sitePlanner.plan(current, nowNanos);
+        }
         if (next == null || next.version() <= current.version()) {
             return;
         }
@@ -309,6 +400,9 @@ public final class FundsReplica extends Replica {
         if (next.ownership().partitions() == current.ownership().partitions()) {
             leading.passStamp(leaders.venueStamp());
             leading.configure(next);
+            if (next.sites().stage() == Sites.Stage.HANDED_OVER) {
+                stopLeading();
+            }
         } else if (leading.isPastSplit()) {
             divide(next);
         }

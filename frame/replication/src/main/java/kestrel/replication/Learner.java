@@ -45,13 +45,18 @@ public final class Learner {
      * @param isLast whether an entry, given by its payload, is the last to be copied
      */
     public void copy(long appliedPosition, Predicate<Decoder> isLast) {
+        append(appliedPosition, isLast);
+        log.commitAll();
+    }
+
+    /** As {@link #copy}, for an owner that decides itself what is committed. */
+    public void append(long appliedPosition, Predicate<Decoder> isLast) {
         while (!hasLast && source.hasNext() && log.log.end() - appliedPosition < MOST_UNAPPLIED_BYTES) {
             Decoder entry = source.entry();
             hasLast = isLast.test(view.wrap(entry.array(), entry.offset(), entry.remaining()));
             log.append(source.stamp(), entry);
             source.advance();
         }
-        log.commitAll();
         log.log.flush();
     }
 
@@ -60,7 +65,7 @@ public final class Learner {
     }
 
     /** Whether no member that answers can give the next entry, from its log or its archive. That may pass. */
-    boolean lacksNext() {
+    public boolean lacksNext() {
         return source.isUnreadable();
     }
 
@@ -92,7 +97,7 @@ public final class Learner {
         source.pin(consumer, position);
     }
 
-    void close() {
+    public void close() {
         source.close();
     }
 }

@@ -19,6 +19,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.Fence;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,8 @@ public final class OrderReplica extends Replica {
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
 
-    public OrderReplica(Host host, Leaders leaders, Condition condition, Fence fence, Archive archive) {
-        super(host, leaders, condition, fence, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
+    public OrderReplica(Host host, Leaders leaders, Condition condition, Fence fence, SiteSpec site, Archive archive) {
+        super(host, leaders, condition, fence, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
         founding = new OrderFounding(group, leaders);
         host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {
             int partition = message.count();

@@ -27,12 +27,16 @@ import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Origin;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.SiteLease;
+import kestrel.replication.site.SiteSpec;
+import kestrel.replication.site.SiteStatus;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
@@ -49,6 +53,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private static final int SPARE_SEGMENTS = 4;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
+    private static final String MOVED =
+            "the venue has moved to its other site, so this one confirms nothing more. To make it the new"
+                    + " standby, run kestrel standby init there, with this folder as --out";
 
     final Group group;
     final Leaders leaders;
@@ -56,6 +63,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     final Consensus consensus;
     private final Condition condition;
     private final Fence fence;
+    final SiteSpec site;
+    final SiteLease lease;
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;
@@ -72,20 +81,22 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     AppliedState state;
 
     private boolean leaving;
-    /** Whether the fence let the member take part in this turn. */
-    private boolean admitted;
+    /** Whether the fence and the site's lease let the member take part in this turn. */
+    boolean admitted;
 
     Replica(
             Host host,
             Leaders leaders,
             Condition condition,
             Fence fence,
+            SiteSpec site,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
         this.leaders = leaders;
         this.condition = condition;
         this.fence = fence;
+        this.site = site;
         this.machines = machines;
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
@@ -99,6 +110,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
+        consensus.skipToTerm(site.firstTerm());
+        lease = new SiteLease(group, site);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
         deathWatch = new DeathWatch(group, member -> {
@@ -212,9 +225,14 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
-        admitted = fence.admits(nowNanos);
-        if (fence.hasEnded()) {
+        boolean leased = lease.admits(latestVenue(), visible(), nowNanos);
+        admitted = fence.admits(nowNanos) && leased;
+        boolean ended = fence.hasEnded() || lease.hasEnded();
+        if (ended) {
             consensus.close("its history is over");
+        }
+        if (ended || lease.hasLapsed()) {
+            consensus.stepDown("its site has no lease");
             announcer.update(group.term(), false, false);
             announcer.vouch(false);
         }
@@ -248,6 +266,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         if (census.step(nowNanos)) {
             relocations.save();
             followStopLease();
+            if (hasMoved()) {
+                announcer.tellOfMove();
+            }
             tick(nowNanos);
         }
         deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
@@ -285,18 +306,21 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean isLive() {
-        return consensus.isCurrent();
+        return consensus.isCurrent() && !lease.hasLapsed() && !hasMoved();
     }
 
     @Override
     public String deadEnd() {
-        String cause = fence.hasEnded() ? fence.describe() : consensus.deadEnd();
+        String cause = fence.hasEnded() ? fence.describe() : hasMoved() ? MOVED : consensus.deadEnd();
         return cause == null ? "" : store.service() + " stays down: " + cause;
     }
 
     @Override
     public String waitsFor() {
-        return !hasJoined() ? "" : Objects.requireNonNullElse(consensus.waitsFor(), "");
+        if (!hasJoined() || hasMoved()) {
+            return "";
+        }
+        return lease.hasLapsed() ? lease.describeLapse() : Objects.requireNonNullElse(consensus.waitsFor(), "");
     }
 
     @Override
@@ -352,7 +376,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
-        log = new ReplicatedLog(opened, from, this::onTruncated);
+        log = new ReplicatedLog(opened, from, site.firstTerm(), this::onTruncated);
         if (hasJoined()) {
             consensus.open(log);
         }
@@ -406,6 +430,23 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     @Override
     public List<String> peers() {
         return group.peers.stream().map(peer -> peer.link().peer()).toList();
+    }
+
+    public SiteStatus siteStatus() {
+        return lease.status(SiteStatus.Part.VOTES);
+    }
+
+    /** Whether the venue has left this site for its standby. */
+    final boolean hasMoved() {
+        Venue venue = leaders.venue();
+        return lease.hasEnded() || (venue != null && venue.sites().stage() == Sites.Stage.HANDED_OVER);
+    }
+
+    /** Committed or not. */
+    private @Nullable Venue latestVenue() {
+        Venue own = state == null ? null : state.venue();
+        Venue heard = leaders.venue();
+        return own == null || (heard != null && heard.version() > own.version()) ? heard : own;
     }
 
     private void followStopLease() {

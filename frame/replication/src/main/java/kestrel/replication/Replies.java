@@ -18,6 +18,18 @@ final class Replies {
     /** With this much yet to reach a gateway, long replies wait. */
     static final int CONGESTED_BYTES = 1 << 20;
 
+    private static final int LASTING = 1;
+    /** A standby may be away for hours. The oldest replies are then dropped, whose callers have long given up. */
+    private static final int MOST_AWAITING_BYTES = 16 << 20;
+
+    private record Lasting(long batchEnd, int origin, Encoder message) {
+        private static final int OVERHEAD_BYTES = 100;
+
+        int bytes() {
+            return message.size() + OVERHEAD_BYTES;
+        }
+    }
+
     private static final class Held {
         final Encoder messages = new Encoder();
         long batchEnd;
@@ -27,6 +39,8 @@ final class Replies {
     private final List<@Nullable Link> links = new ArrayList<>();
     private final ArrayDeque<Held> sealed = new ArrayDeque<>();
     private final ArrayDeque<Held> unused = new ArrayDeque<>();
+    private final ArrayDeque<Lasting> awaitingStandby = new ArrayDeque<>();
+    private long awaitingBytes;
     private long heldBytes;
     private final Decoder reader = new Decoder();
     private final Decoder message = new Decoder();
@@ -78,7 +92,12 @@ final class Replies {
         }
     }
 
-    /** Takes a batch's replies, each an origin and then a message with its length. */
+    /** @param lasting whether the reply must also wait for the standby site */
+    static void write(int origin, boolean lasting, Encoder message, Encoder to) {
+        to.varint(origin << 1 | (lasting ? LASTING : 0)).blob(message);
+    }
+
+    /** Takes a batch's replies, as {@link #write} wrote them. */
     void hold(Encoder messages, long batchEnd) {
         if (!messages.isEmpty()) {
             Held held = unused.isEmpty() ? new Held() : unused.pop();
@@ -89,21 +108,44 @@ final class Replies {
         }
     }
 
-    void release(long commit) {
+    /** @param copied the end of what the standby site has, or of the log if no reply need wait for that */
+    void release(long commit, long copied) {
+        while (!awaitingStandby.isEmpty() && awaitingStandby.getFirst().batchEnd <= copied) {
+            Lasting due = awaitingStandby.removeFirst();
+            awaitingBytes -= due.bytes();
+            send(links.get(due.origin), message.wrap(due.message));
+        }
         while (!sealed.isEmpty() && sealed.getFirst().batchEnd <= commit) {
             Held held = sealed.removeFirst();
             reader.wrap(held.messages);
             while (reader.hasRemaining()) {
-                Link link = links.get(reader.count());
+                int address = reader.count();
                 reader.blob(message);
-                if (link != null) {
-                    link.begin(MessageType.CLIENT_TRAFFIC).raw(message);
-                    link.send();
+                if ((address & LASTING) != 0 && held.batchEnd > copied) {
+                    awaitStandby(
+                            new Lasting(held.batchEnd, address >> 1, new Encoder(message.remaining()).raw(message)));
+                } else {
+                    send(links.get(address >> 1), message);
                 }
             }
             heldBytes -= held.messages.size();
             held.messages.clear();
             unused.push(held);
+        }
+    }
+
+    private void awaitStandby(Lasting reply) {
+        awaitingStandby.add(reply);
+        awaitingBytes += reply.bytes();
+        while (awaitingBytes > MOST_AWAITING_BYTES) {
+            awaitingBytes -= awaitingStandby.removeFirst().bytes();
+        }
+    }
+
+    private static void send(@Nullable Link link, Decoder reply) {
+        if (link != null) {
+            link.begin(MessageType.CLIENT_TRAFFIC).raw(reply);
+            link.send();
         }
     }
 }

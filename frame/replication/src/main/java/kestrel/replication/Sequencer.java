@@ -219,7 +219,7 @@ final class Sequencer {
     }
 
     /** The urgent part of a turn: answers what has committed, and appends and seals what has been decided. */
-    void step(long nowNanos) {
+    void step(long nowNanos, long copiedByStandby) {
         Invariant.check(
                 log.commit() <= lossProvedAfter,
                 "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
@@ -231,7 +231,7 @@ final class Sequencer {
         if (nowNanos >= sealAt() && running.isEmpty()) {
             sendOff(false, nowNanos);
         }
-        replies.release(log.commit());
+        replies.release(log.commit(), decidedVenue.sites().isBound() ? copiedByStandby : log.commit());
         if (handover == null) {
             sendDemand();
         } else {

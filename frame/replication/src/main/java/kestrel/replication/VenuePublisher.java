@@ -2,11 +2,13 @@ package kestrel.replication;
 
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.protocol.Venue;
+import kestrel.replication.site.SiteSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the venue of a member's machine known to its process, and so to others, once that version has committed. */
 final class VenuePublisher {
     private final Leaders leaders;
+    private final SiteSpec site;
     private long version = -1;
     // Where that version was first seen.
     private long position;
@@ -15,7 +17,8 @@ final class VenuePublisher {
     /** The commit when the log was opened. A venue from before it may be of a history that a restore has ended. */
     private long foundCommit;
 
-    VenuePublisher(Leaders leaders) {
+    VenuePublisher(Leaders leaders, SiteSpec site) {
+        this.site = site;
         this.leaders = leaders;
     }
 
@@ -47,7 +50,10 @@ final class VenuePublisher {
             stamp = state.stamp();
         }
         if (hasCommitted(venue, commit) && state.position() >= foundCommit) {
-            leaders.offer(stamp, venue);
+            Venue known = leaders.venue();
+            if (known == null || known.version() < version) {
+                leaders.offer(stamp, site.view(venue));
+            }
         }
     }
 }

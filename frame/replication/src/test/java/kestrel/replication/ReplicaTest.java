@@ -18,6 +18,7 @@ import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
+import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.Fence;
 import kestrel.simworld.SimDisk;
 import kestrel.state.FeedbackReducer;
@@ -110,7 +111,7 @@ class ReplicaTest {
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
             Fence fence = new Fence(host, disk, History.UNKNOWN);
             Replica replica = new FundsReplica(
-                    host, leaders, new Condition(mesh, leaders), fence, 0, _ -> new Counter(), archive);
+                    host, leaders, new Condition(mesh, leaders), fence, SiteSpec.SOLE, 0, _ -> new Counter(), archive);
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

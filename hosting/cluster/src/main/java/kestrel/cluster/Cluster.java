@@ -5,9 +5,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,8 +18,14 @@ import java.util.stream.Stream;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteStatus;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +181,29 @@ public final class Cluster implements AutoCloseable {
     public Map<String, Long> auctions(Collection<String> names) {
         List<String> asked = worthAsking(names);
         return loop.await(loop.call(() -> probe.auctions(folder.members(), asked, STATUS_PATIENCE.toNanos())));
+    }
+
+    /** Empty if no funds member answers. */
+    public Optional<SitesView> sites() {
+        List<SiteStatus> said = callMembers(MessageType.ASK_SITES, new Encoder(0), SiteStatus::read, STATUS_PATIENCE);
+        return said.isEmpty() ? Optional.empty() : Optional.of(new SitesView(said));
+    }
+
+    /** Asks every funds member, and returns why it cannot be, if one says so. */
+    public Optional<String> changeSites(SiteRequest request) {
+        return callMembers(MessageType.CHANGE_SITES, request.write(), Decoder::text, LISTENERS_PATIENCE).stream()
+                .filter(why -> !why.isEmpty())
+                .findFirst();
+    }
+
+    private <T> List<T> callMembers(
+            MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
+        List<String> members = folder.members(Role.FUNDS).stream()
+                .filter(member -> member.partition() == 0)
+                .map(ProcessSpec::name)
+                .toList();
+        Set<String> reached = insist(members).statuses().keySet();
+        return loop.await(loop.call(() -> probe.call(reached, type, question, reader, patience)));
     }
 
     private StatusProbe.Answers ask(Collection<String> names, Duration patience) {

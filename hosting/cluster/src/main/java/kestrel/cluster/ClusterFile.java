@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param id stamped on every data file
  * @param history the one that the restore which made the folder began. {@link History#UNKNOWN} if none did, or if a release
  *     before 0.5.0 did
+ * @param site the number of a site that was made as a standby, and otherwise zero
  * @param test whether generated money and traffic may be sent to the cluster. It is off so that made-up money never
  *     reaches a real ledger; turn it on for {@code bench} and {@code chaos}. It has no gain to measure, and no journal
  *     entry; the nearest is journal/load.md
@@ -37,6 +38,7 @@ public record ClusterFile(
         int version,
         long id,
         long history,
+        int site,
         boolean test,
         boolean spin,
         boolean tls,
@@ -61,16 +63,21 @@ public record ClusterFile(
     }
 
     ClusterFile withMembers(List<ProcessSpec> changed) {
-        return new ClusterFile(version, id, history, test, spin, tls, shards, tuning, List.copyOf(changed));
+        return new ClusterFile(version, id, history, site, test, spin, tls, shards, tuning, List.copyOf(changed));
     }
 
     ClusterFile inHistory(long begun) {
-        return new ClusterFile(version, id, begun, test, spin, tls, shards, tuning, members);
+        return new ClusterFile(version, id, begun, 0, test, spin, tls, shards, tuning, members);
+    }
+
+    /** It names no history, since a forced promotion begins one in the same files. */
+    ClusterFile ofStandby(int number, List<ProcessSpec> own) {
+        return new ClusterFile(version, id, History.UNKNOWN, number, test, spin, tls, shards, tuning, List.copyOf(own));
     }
 
     static ClusterFile read(Path file) {
         return TomlFile.read(file, FolderVersion.CURRENT, toml -> {
-            toml.only("version", "id", "history", "test", "spin", "tls", "shards", "tuning", "process");
+            toml.only("version", "id", "history", "site", "test", "spin", "tls", "shards", "tuning", "process");
             Tuning tuning = Tuning.DEFAULT;
             TomlFile settings = toml.table("tuning");
             for (String key : settings.keys()) {
@@ -82,6 +89,7 @@ public record ClusterFile(
                     Math.max(toml.count("version"), FolderVersion.of(Rulebook.BASE)),
                     HexFormat.fromHexDigitsToLong(toml.text("id")),
                     toml.has("history") ? toml.number("history") : History.UNKNOWN,
+                    toml.has("site") ? toml.count("site") : 0,
                     toml.flag("test"),
                     toml.flag("spin"),
                     toml.has("tls") ? toml.flag("tls") : leavesLoopback(members),
@@ -100,6 +108,7 @@ public record ClusterFile(
     /** Every value has been checked to need no escaping. */
     String toml() {
         String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
+        String standby = site == 0 ? "" : "site = " + site + "\n";
         StringBuilder toml = new StringBuilder("""
                 # A Kestrel cluster. Every host needs the same copy of this file.
                 version = %s
@@ -110,7 +119,7 @@ public record ClusterFile(
                 shards = %s
 
                 [tuning]
-                """.formatted(version, id, restored, test, spin, tls, shards));
+                """.formatted(version, id, restored + standby, test, spin, tls, shards));
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");

@@ -28,6 +28,7 @@ import kestrel.platform.Platform;
 import kestrel.platform.Tls;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
+import kestrel.replication.site.SiteSpec;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +135,9 @@ public final class ClusterFolder {
     }
 
     private Node newNode(String name, Platform platform, Disk data, Disk archive) {
-        return new Node(
-                spec(member(name)), file.history(), name, platform, data, archive, new Quirks(plantedDefect(name)));
+        ClusterSpec spec = spec(member(name));
+        SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
+        return new Node(spec, file.history(), site, name, platform, data, archive, new Quirks(plantedDefect(name)));
     }
 
     /** Outside a test cluster, the file is not even read. */
@@ -223,8 +225,14 @@ public final class ClusterFolder {
 
     /** Options for the {@code index}th of several clients, which are spread over the gateways. */
     public ClientOptions clientOptions(Credential key, int index) {
+        return clientOptions(key, index, List.of());
+    }
+
+    /** The same, with another site's gateways after this one's. */
+    public ClientOptions clientOptions(Credential key, int index, List<Address> otherSite) {
         List<Address> gateways = new ArrayList<>(gateways());
         Collections.rotate(gateways, -index);
+        gateways.addAll(otherSite);
         ClientOptions options = new ClientOptions(gateways, key.id(), key.secret());
         options = file.tls() ? options.trust(certificates().authority()) : options.plaintext();
         int crowding = ThisMachine.crowding(file);

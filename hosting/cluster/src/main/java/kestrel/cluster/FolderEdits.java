@@ -32,9 +32,11 @@ public final class FolderEdits {
     public static final int PORTS = 5;
 
     private static final String SECRET = "cluster.toml";
+    private static final String FOLLOWED = FollowedFile.CREDENTIAL + ".toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
-    private static final Set<String> NOT_INHERITED = Set.of(SECRET, "archive.toml", InheritanceFile.NAME + ".toml");
+    private static final Set<String> NOT_INHERITED =
+            Set.of(SECRET, FOLLOWED, "archive.toml", InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 
@@ -147,7 +149,7 @@ public final class FolderEdits {
     /** Copies what describes a cluster, as opposed to its data, with these processes, into a backup. */
     public static void save(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         try {
-            copySettings(folder.path(), backup, Set.of(SECRET));
+            copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED));
             new ArchivePlace(folder).noteIn(backup);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
@@ -201,8 +203,7 @@ public final class FolderEdits {
         DurableFiles.createEmpty(path, "rwxr-xr-x");
         ClusterFolder folder = new ClusterFolder(path, saved.file().withMembers(members));
         try {
-            copySettings(saved.path(), path, NOT_INHERITED);
-            new FolderWriter(folder).writeCredential("cluster");
+            inherit(saved, folder);
             fill.accept(folder);
             complete(folder);
             return folder;
@@ -243,7 +244,7 @@ public final class FolderEdits {
                         .toList();
     }
 
-    private static void check(ClusterFolder folder, List<ProcessSpec> members) {
+    static void check(ClusterFolder folder, List<ProcessSpec> members) {
         Map<Address, String> users = new HashMap<>();
         for (ProcessSpec member : members) {
             if (!member.enrolment().isValid()) {
@@ -275,7 +276,7 @@ public final class FolderEdits {
         }
     }
 
-    private static void complete(ClusterFolder folder) throws IOException {
+    static void complete(ClusterFolder folder) throws IOException {
         if (folder.file().tls() && canCertify(folder)) {
             folder.certify(folder.hosts().stream()
                     .filter(host -> !isCertified(folder, host))
@@ -284,6 +285,11 @@ public final class FolderEdits {
         FolderWriter writer = new FolderWriter(folder);
         writer.prepareProcesses();
         writer.publish();
+    }
+
+    static void inherit(ClusterFolder from, ClusterFolder heir) throws IOException {
+        copySettings(from.path(), heir.path(), NOT_INHERITED);
+        new FolderWriter(heir).writeCredential("cluster");
     }
 
     private static boolean canCertify(ClusterFolder folder) {

@@ -40,6 +40,7 @@ final class FolderWriter {
                         FolderVersion.CURRENT,
                         new SecureRandom().nextLong(),
                         History.UNKNOWN,
+                        0,
                         plan.test,
                         plan.spin,
                         plan.usesTls(members),

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 
 /** The part of a cluster's folder that one host needs. It has no key of a person or a firm, and no other host's. */
 public final class HostFolder {
@@ -43,6 +44,10 @@ public final class HostFolder {
         files.add(folder.credentialFile("archive"));
         files.add(folder.credentialFile(InheritanceFile.NAME));
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
+        if (names.stream().anyMatch(name -> folder.member(name).role() == Role.FUNDS)) {
+            files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
+            files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
+        }
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));
         return files;

@@ -3,6 +3,7 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,18 @@ public final class ScratchCluster implements AutoCloseable {
     public static final String NOTES_PROPERTY = "kestrel.scratchNotes";
 
     private final @Nullable String notes = System.getProperty(NOTES_PROPERTY);
+    private final Path path;
     private final Cluster cluster;
     private final Thread hook = new Thread(this::destroy);
     private boolean keep;
     private boolean destroyed;
 
     public ScratchCluster(ClusterPlan plan, Listing listing) {
-        Path path;
+        this(folder -> ClusterFolder.create(folder, plan, listing));
+    }
+
+    /** @param maker makes a cluster's folder in, or inside, the one that it is given */
+    public ScratchCluster(Function<Path, ClusterFolder> maker) {
         try {
             path = notes == null
                     ? Files.createTempDirectory("kestrel-")
@@ -34,7 +40,7 @@ public final class ScratchCluster implements AutoCloseable {
             throw CommandException.cannot("create", "a temporary folder", e);
         }
         try {
-            cluster = new Cluster(ClusterFolder.create(path, plan, listing));
+            cluster = new Cluster(maker.apply(path));
         } catch (RuntimeException e) {
             ClusterFolder.deleteTree(path);
             throw e;
@@ -66,8 +72,8 @@ public final class ScratchCluster implements AutoCloseable {
         if (keep) {
             Progress.say("the cluster's files are kept in " + cluster.folder().path());
         } else {
-            Path path = cluster.folder().path();
-            ClusterFolder.deleteTree(notes == null ? path : path.resolve("data"));
+            ClusterFolder.deleteTree(
+                    notes == null ? path : cluster.folder().path().resolve("data"));
         }
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,15 +11,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +98,29 @@ final class StatusProbe implements Agent {
             }
             return all;
         });
+    }
+
+    /** Makes one call of each process that is connected. The result has the answers that came in time. */
+    <T> CompletableFuture<List<T>> call(
+            Collection<String> names,
+            MessageType type,
+            Encoder question,
+            Function<Decoder, T> reader,
+            Duration patience) {
+        List<CompletableFuture<Optional<T>>> answers = new ArrayList<>();
+        for (String name : names) {
+            CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+            inspector.call(
+                    name,
+                    type,
+                    question,
+                    reply -> answer.complete(Optional.ofNullable(reply).map(reader)));
+            answers.add(answer.completeOnTimeout(Optional.empty(), patience.toNanos(), TimeUnit.NANOSECONDS));
+        }
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> answers.stream()
+                        .flatMap(answer -> answer.join().stream())
+                        .toList());
     }
 
     @Override

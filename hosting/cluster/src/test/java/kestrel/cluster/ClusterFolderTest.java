@@ -106,6 +106,7 @@ class ClusterFolderTest {
                 7,
                 made.id(),
                 made.history(),
+                made.site(),
                 made.test(),
                 made.spin(),
                 made.tls(),

@@ -33,6 +33,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.replication.OrderMachine;
+import kestrel.replication.site.SiteSpec;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class Node implements Agent {
     public Node(
             ClusterSpec spec,
             long history,
+            SiteSpec site,
             String name,
             Platform platform,
             Disk disk,
@@ -85,11 +87,12 @@ public final class Node implements Agent {
             mayLeave = () -> true;
             sync = () -> {};
             owesArchive = () -> false;
-            status = () -> new ProcessStatus(gateway.isLive(), false, 0, 0, List.of(), condition.sickness());
+            status = () -> new ProcessStatus(
+                    gateway.isLive() || gateway.standsBy(), false, 0, 0, List.of(), condition.sickness());
         } else {
             DataFolder data = new DataFolder(spec, history, disk);
             GuardedServices services = new GuardedServices(
-                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, data, archiveDisk, quirks));
+                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, site, data, archiveDisk, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;

@@ -38,10 +38,12 @@ import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.replication.FundsReplica;
 import kestrel.replication.OrderReplica;
 import kestrel.replication.Replica;
+import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.Fence;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,14 @@ final class Services implements Agent {
     private long healthAt;
     private boolean notedLive;
 
-    Services(Mesh mesh, Leaders leaders, Condition condition, DataFolder data, Disk archiveDisk, Quirks quirks) {
+    Services(
+            Mesh mesh,
+            Leaders leaders,
+            Condition condition,
+            SiteSpec site,
+            DataFolder data,
+            Disk archiveDisk,
+            Quirks quirks) {
         disk = data.top.disk();
         this.leaders = leaders;
         this.condition = condition;
@@ -86,12 +95,13 @@ final class Services implements Agent {
             historian = new Historian(host, archive, index);
             Fence fence = new Fence(host, archiveDisk, data.filedHistory);
             replica = process.keepsOrderLog()
-                    ? new OrderReplica(host, leaders, condition, fence, archive)
+                    ? new OrderReplica(host, leaders, condition, fence, site, archive)
                     : new FundsReplica(
                             host,
                             leaders,
                             condition,
                             fence,
+                            site,
                             partition,
                             memory -> Machines.funds(
                                     memory, partition, host.platform().heapBytes(), host.tuning(), errands),
@@ -156,6 +166,7 @@ final class Services implements Agent {
         if (replica != null) {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
             HostVitals.reportDenials(host, out);
+            replica.siteStatus().report(out);
         }
         for (Source source : host.sources()) {
             if (source instanceof DerivedService twin) {
@@ -197,7 +208,10 @@ final class Services implements Agent {
     }
 
     private boolean isLed(int group) {
-        return leaders.leader(group) != null || (replica != null && replica.leads() && replica.partition() == group);
+        Venue venue = leaders.venue();
+        return (venue != null && venue.sites().stage() == Sites.Stage.FOLLOWING)
+                || leaders.leader(group) != null
+                || (replica != null && replica.leads() && replica.partition() == group);
     }
 
     private void reportHealth() {

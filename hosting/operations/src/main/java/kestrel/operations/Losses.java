@@ -31,7 +31,7 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetFrozen;
 
-/** The requests, trades and transfers that a forced recovery would undo, as rows of a table. */
+/** The requests, trades and transfers that a forced recovery or promotion undoes, as rows of a table. */
 public final class Losses {
     private enum Column {
         KIND,
@@ -77,10 +77,19 @@ public final class Losses {
 
     /** An entry of a shard's log. */
     void addResults(long stamp, Decoder entry) {
+        addResults(stamp, entry, true);
+    }
+
+    /** The same, for one whose slice has been added. */
+    void addTrades(long stamp, Decoder entry) {
+        addResults(stamp, entry, false);
+    }
+
+    private void addResults(long stamp, Decoder entry, boolean withRequests) {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-            if (kind == LaneRecord.REQUEST) {
+            if (kind == LaneRecord.REQUEST && withRequests) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE) {
                 addTrade(stamp, asSettled(results.request, results.trade));

@@ -217,6 +217,7 @@ public final class Restore {
                 last.withListing(last.listing().with(last.listing().standing().with(begun)));
         Venue cleared = new SetHalted(true)
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
+                .withSites(last.sites().alone())
                 .withPlacement(placement.withOrigins(inherit(folder, funds.origins())))
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {

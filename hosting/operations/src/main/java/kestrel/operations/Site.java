@@ -72,6 +72,10 @@ public final class Site implements AutoCloseable {
 
     /** Each use connects afresh, since the gateways may have been restarted in between. */
     <T> T withClient(Function<BlockingClient, T> use) {
+        return withClient(folder, use);
+    }
+
+    static <T> T withClient(ClusterFolder folder, Function<BlockingClient, T> use) {
         try (BlockingClient client = BlockingClient.connect(
                 folder.clientOptions(folder.operator(), 0).accounts(Accounts.none()), CONNECT_TIMEOUT, _ -> {})) {
             T result = use.apply(client);
@@ -114,6 +118,10 @@ public final class Site implements AutoCloseable {
 
     /** Waits until there is no obstacle, and fails with the last one if the time runs out. */
     void await(String goal, Supplier<Optional<String>> obstacle) {
+        await(goal, timeout, obstacle);
+    }
+
+    static void await(String goal, Duration timeout, Supplier<Optional<String>> obstacle) {
         Progress progress = new Progress("waiting for " + goal, 0);
         Patience patience = new Patience(timeout);
         for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {

@@ -60,6 +60,7 @@ final class FundsLeader implements Leadership {
     private final Throttles throttles;
     private final Prompts prompts;
     private final Freezer freezer;
+    private final Takeover takeover;
     private final BookClearer clearer;
     private final StrayBalances strayBalances;
 
@@ -108,6 +109,7 @@ final class FundsLeader implements Leadership {
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
+        takeover = new Takeover(state, removals, timers, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
@@ -175,6 +177,8 @@ final class FundsLeader implements Leadership {
                 case Call.ReadPauses(long callId) ->
                     limited(caller, envelope, callId, () -> reads.readPauses(caller, callId));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
+                case Call.Operate call
+                when takeover.isPending() -> outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
                 case Call.Operate call ->
                     limitedByVenue(caller, envelope, call.callId(), () -> operators.operate(caller, envelope, call));
                 case Call.ReadVenue call ->
@@ -251,6 +255,12 @@ final class FundsLeader implements Leadership {
         int partitionsBefore = current == null ? 0 : state.listing().partitions();
         recorder.configure(venue);
         freezer.follow();
+        if (current != null
+                && venue.sites().live() != current.sites().live()
+                && venue.listing().history() != current.listing().history()) {
+            sessions.evictAll();
+            timers.fireAll();
+        }
         waiters.wake();
         // Versions can be skipped, so one split may follow straight on another.
         if (state.isDividing() && state.listing().partitions() > partitionsBefore) {

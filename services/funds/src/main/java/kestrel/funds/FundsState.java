@@ -297,7 +297,7 @@ public final class FundsState {
                 clearings.follow(venue.frozen(), next.frozen());
             }
             if (rules.noteRestores()) {
-                reopening.follow(venue.listing(), next.listing());
+                reopening.follow(venue, next);
             }
         }
         boolean grown = listing != null && next.ownership().partitions() > listing.partitions();

@@ -39,6 +39,12 @@ public final class Outbox {
         context.reply(to.origin(), message);
     }
 
+    /** For a reply that confirms what must outlast the site. */
+    public void replyLasting(Caller to, Reply reply) {
+        reply.write(start(to));
+        context.replyLasting(to.origin(), message);
+    }
+
     public void fail(Caller to, long callId, Reason reason) {
         reply(to, new Reply.Failed(callId, reason));
     }

@@ -52,6 +52,7 @@ public final class Run implements AutoCloseable {
     private long collectedBeforeMillis;
     private long reportedNanos;
     private long reportedResults;
+    private boolean isCutShort;
 
     public Run(Target target, Settings settings) {
         this.target = target;
@@ -182,6 +183,10 @@ public final class Run implements AutoCloseable {
 
     /** Stops the traffic, and checks its record against the cluster's listings, its ledger and its files. */
     public Summary finish() {
+        if (isCutShort) {
+            target.unexpectedExits().forEach(this::violation);
+            return summary;
+        }
         load.stopAt(System.nanoTime());
         if (!load.finishSchedule(OVERDUE_GRACE)) {
             Progress.say("the cluster did not keep up: messages that were overdue at the end were not sent");
@@ -213,13 +218,22 @@ public final class Run implements AutoCloseable {
     /** Ends a run that has failed, with the figures and the violations found so far. */
     public Summary abandon(String cause) {
         violation(cause);
+        cutShort();
+        return summary;
+    }
+
+    /** Ends the traffic without waiting for its results, and checks its record as far as it goes. */
+    public void cutShort() {
+        if (isCutShort) {
+            return;
+        }
+        isCutShort = true;
         load.stopAt(System.nanoTime());
         load.disconnect();
         summary.add(load.summary());
         target.unexpectedExits().forEach(this::violation);
         load.endRecord();
         judge(checker.finish().historyVerdict());
-        return summary;
     }
 
     @Override

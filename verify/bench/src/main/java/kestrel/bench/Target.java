@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import kestrel.audit.Ledger;
@@ -24,6 +25,7 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.platform.Address;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -34,7 +36,8 @@ public final class Target {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration STATUS_PATIENCE = Duration.ofMillis(250);
 
-    private final Cluster cluster;
+    private volatile Cluster cluster;
+    private volatile @Nullable Cluster standby;
     private final Credential operator;
     private final Listing listing;
     private @Nullable OtherRelease upgradedTo;
@@ -61,6 +64,21 @@ public final class Target {
 
     public Cluster cluster() {
         return cluster;
+    }
+
+    /** Clients that are made from now on list its gateways too. */
+    public void addStandby(Cluster second) {
+        standby = second;
+    }
+
+    public Cluster standby() {
+        return Objects.requireNonNull(standby);
+    }
+
+    /** For a standby that has been promoted. */
+    public void moveToStandby() {
+        cluster = standby();
+        standby = null;
     }
 
     public LocalProcesses processes() {
@@ -105,7 +123,8 @@ public final class Target {
 
     /** Makes a client's options, with the gateways rotated by the number that it is given. */
     public IntFunction<ClientOptions> clientOptions() {
-        return index -> folder().clientOptions(operator, index);
+        List<Address> far = standby == null ? List.of() : standby().folder().gateways();
+        return index -> folder().clientOptions(operator, index, far);
     }
 
     /** From now on only clients of this release are served, so that one's tools read the ledger and audit. */
@@ -128,7 +147,7 @@ public final class Target {
     }
 
     /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
-    List<String> audit() {
+    public List<String> audit() {
         return upgradedTo == null ? ClosingAudit.run(folder()) : upgradedTo.audit(folder());
     }
 }

@@ -21,11 +21,13 @@ import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Stamp;
+import kestrel.replication.site.SiteSpec;
 
 /** A node of this release. */
 public final class NodeProgram implements Program {
     /** The next release finds this by its name. */
-    public static final Installation INSTALLATION = NodeProgram::new;
+    public static final Installation INSTALLATION =
+            (launch, platform) -> new NodeProgram(launch, SiteSpec.SOLE, platform);
 
     private record Reader(Log log, long position) {}
 
@@ -34,11 +36,11 @@ public final class NodeProgram implements Program {
     private final String name;
     private final Map<String, Reader> readers = new HashMap<>();
 
-    private NodeProgram(Launch launch, Platform platform) {
+    NodeProgram(Launch launch, SiteSpec site, Platform platform) {
         name = launch.name();
         Folder data = new Folder(launch.disk(), "", launch.spec().id());
         Quirks quirks = new Quirks(Defect.find(data), launch.tradesPerEntry(), launch.hastyHelper());
-        node = new Node(launch.spec(), History.UNKNOWN, name, platform, launch.disk(), launch.archive(), quirks);
+        node = new Node(launch.spec(), History.UNKNOWN, site, name, platform, launch.disk(), launch.archive(), quirks);
     }
 
     @Override

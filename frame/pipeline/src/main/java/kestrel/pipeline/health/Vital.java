@@ -44,7 +44,11 @@ public enum Vital {
     PAIR_PAUSED_UNTIL_SECONDS("pair", "For a pair that its breaker has paused: when that ends, since the Unix epoch."),
     BACKUP_AGE_SECONDS(
             "", "Time since the latest backup in this process's archive began, or since it first wanted one."),
-    BACKUP_INTERVAL_SECONDS("", "The time that should pass between backups.");
+    BACKUP_INTERVAL_SECONDS("", "The time that should pass between backups."),
+    STANDBY_LAG_SECONDS("", "The age of the oldest commit that the standby site has not confirmed."),
+    STANDBY_ATTACHED("", "Whether transfers, freezes and revocations wait for the standby site."),
+    STANDBY_READY("", "Whether the standby site could be promoted, and trade."),
+    WITNESS_REACHED("", "Whether this funds member can read the two sites' witness.");
 
     private final String label;
     private final String help;

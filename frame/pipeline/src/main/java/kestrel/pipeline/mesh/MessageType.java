@@ -114,5 +114,19 @@ public enum MessageType {
     /** Asks a funds member whether its partition has handed over to the order log. It says nothing unless it is sure. */
     ASK_HANDOVER,
     /** Back on that link, from then on: how far the order log has committed each partition's batches. */
-    ORDERED
+    ORDERED,
+    /** From a standby's funds member to the live site's: how much the standby has. */
+    STANDBY_PROGRESS,
+    /** Between the funds members of a standby: what the sender has synced, and whether it still follows. */
+    STANDBY_WORD,
+    /** Asks a standby's funds member to renew the caller's lease. */
+    ASK_SITE_LEASE,
+    /** Asks a funds leader how far its log has committed. The answer waits for a fresh commit. */
+    ASK_COMMIT,
+    /** Asks a funds member how the two sites stand. */
+    ASK_SITES,
+    /** Asks a funds member to take on, detach or promote a standby. */
+    CHANGE_SITES,
+    /** From a funds member to those that watch it: the venue has moved to its other site. */
+    SITE_ENDED
 }

@@ -50,6 +50,11 @@ public record StreamSpec(
                 service, lane, Math.max(paceNanos, leastPaceNanos), progressNanos, partitions, knownPartitions);
     }
 
+    /** How much may be on its way. A learner may be at another site, and this carries 60 MB/s over a round trip of 60 ms. */
+    int windowBytes() {
+        return lane == WHOLE_WITH_ARCHIVE ? 8 << 20 : 512 << 10;
+    }
+
     boolean wantsAllOf(long stamp) {
         return (partitions >>> Stamp.partition(stamp) & 1) != 0;
     }

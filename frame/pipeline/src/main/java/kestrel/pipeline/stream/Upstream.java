@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries wait here, within a window, until the consumer takes them with {@link #entry} and {@link #advance}.
  */
 public final class Upstream {
-    private static final int WINDOW_BYTES = 512 * 1024;
     private static final long OVERTAKEN_NANOS = 2 * StreamSpec.TIP_NANOS;
     private static final long REVIEW_NANOS = 500_000_000;
     /** A copy that brings entries this long after another has them, so many times in a row, is left for a while. */
@@ -308,8 +307,8 @@ public final class Upstream {
         if (active.answered && active.ended == null) {
             servedAt = nowNanos;
         }
-        if (buffer.size() < WINDOW_BYTES / 2 && grantedBytes - receivedBytes < WINDOW_BYTES / 2) {
-            grantedBytes = receivedBytes + WINDOW_BYTES;
+        if (buffer.size() < spec.windowBytes() / 2 && grantedBytes - receivedBytes < spec.windowBytes() / 2) {
+            grantedBytes = receivedBytes + spec.windowBytes();
             active.grant(grantedBytes);
         }
         if (nowNanos >= reviewAt) {
@@ -436,7 +435,7 @@ public final class Upstream {
         overtakenAt = NONE;
         lateTimes = 0;
         receivedBytes = 0;
-        grantedBytes = Math.max(1, WINDOW_BYTES - buffer.size());
+        grantedBytes = Math.max(1, spec.windowBytes() - buffer.size());
         copy.subscribe(all.nextSerial(), spec.slowedTo(slowedNanos), buffer.received(), grantedBytes);
     }
 

@@ -176,6 +176,11 @@ public final class Consensus {
         observe(Objects.requireNonNull(log).tail().term());
     }
 
+    /** Blocks until that is durable. */
+    public void skipToTerm(long term) {
+        observe(term);
+    }
+
     /** It takes no part until it is given a log again. */
     public void close(String cause) {
         stepDown(cause);
@@ -346,7 +351,7 @@ public final class Consensus {
         follower = null;
     }
 
-    private void stepDown(String cause) {
+    public void stepDown(String cause) {
         if (leader != null) {
             beforeStepDown.run();
             leader = null;

@@ -92,7 +92,7 @@ public final class Group {
     }
 
     /** Blocks until it is durable. */
-    void setRefilling(boolean value) {
+    public void setRefilling(boolean value) {
         if (refilling != value) {
             refilling = value;
             if (value) {

@@ -20,6 +20,7 @@ public final class ReplicatedLog {
     }
 
     public final Log log;
+    private final long firstTerm;
     private final LongConsumer onTruncated;
     private final Entry entry = new Entry();
     private final Decoder header = new Decoder();
@@ -30,11 +31,27 @@ public final class ReplicatedLog {
 
     private long lastSlicesStamp;
 
-    /** Reads the entries after a snapshot, which is committed. */
+    /** For a site that was never a standby. */
     public ReplicatedLog(Log log, SnapshotHeader from, LongConsumer onTruncated) {
+        this(log, from, 0, onTruncated);
+    }
+
+    /**
+     * Reads the entries after a snapshot, which is committed.
+     *
+     * @param firstTerm entries of earlier terms are another site's. What they say of its members and commits does not hold here, so
+     *     they all count as of term zero
+     */
+    public ReplicatedLog(Log log, SnapshotHeader from, long firstTerm, LongConsumer onTruncated) {
+        this.firstTerm = firstTerm;
         this.log = log;
         this.onTruncated = onTruncated;
-        fill(marks[0], from.output().position(), from.output().chain(), from.stamp(), from.epoch());
+        fill(
+                marks[0],
+                from.output().position(),
+                from.output().chain(),
+                from.stamp(),
+                isOwn(from.epoch()) ? from.epoch() : 0);
         lastSlicesStamp = from.stamp();
         while (last().end < log.end()) {
             Block block = log.readNow(last().end, last().chain);
@@ -105,7 +122,7 @@ public final class ReplicatedLog {
         commitTo(log.end());
     }
 
-    void commitTo(long position) {
+    public void commitTo(long position) {
         while (count > 1 && at(1).end <= position) {
             first = (first + 1) & (marks.length - 1);
             count--;
@@ -163,8 +180,12 @@ public final class ReplicatedLog {
             marks = larger;
             first = 0;
         }
-        fill(at(count++), end, chain, stamp, epoch);
-        commitTo(knownCommit);
+        fill(at(count++), end, chain, stamp, isOwn(epoch) ? epoch : 0);
+        commitTo(isOwn(epoch) ? knownCommit : 0);
+    }
+
+    private boolean isOwn(long epoch) {
+        return Membership.term(epoch) >= firstTerm;
     }
 
     private int indexOf(long position) {

@@ -166,7 +166,7 @@ public final class DisconnectTimers {
         unanswered.clear();
         timers.forEach(timer -> {
             if (!ended.contains(timer)) {
-                schedule(timer, FAILOVER_NANOS);
+                schedule(timer, timers.isRunning(timer) ? FAILOVER_NANOS : 0);
             }
         });
     }
@@ -195,6 +195,20 @@ public final class DisconnectTimers {
             deadlines.set(searching.popInt(), 0, clock.now());
         }
         return more;
+    }
+
+    /** For a forced promotion, which has cut every owner off. Each firing is only begun here, and any leader finishes it. */
+    public void fireAll() {
+        timers.forEach(timer -> {
+            if (timers.isRunning(timer)) {
+                advance(timer, timers.generation(timer), FIRING, 0);
+                deadlines.set(timer, 0, clock.now());
+            }
+        });
+    }
+
+    public boolean isAnyDue() {
+        return deadlines.isDue(clock.now() + FIRING * NANOS_PER_MILLI);
     }
 
     /** After a restore nobody could renew them, and they would cancel the new history's orders. */

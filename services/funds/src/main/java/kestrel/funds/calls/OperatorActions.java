@@ -30,6 +30,7 @@ import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.WithReference;
@@ -119,7 +120,15 @@ public final class OperatorActions {
             // While a freeze's command has not returned, the same command is its rerun, and has its id.
             keepOrder(sender.keyTag(), call.operationId(), set, version);
         }
-        outbox.reply(caller, new Reply.Decided(call.callId(), version, why));
+        Reply decided = new Reply.Decided(call.callId(), version, why);
+        // The others are what an operator needs in order to run a venue whose standby is away.
+        if (call.operation() instanceof SetFrozen
+                || call.operation() instanceof RevokeKey
+                || call.operation() instanceof ReverseTrade) {
+            outbox.replyLasting(caller, decided);
+        } else {
+            outbox.reply(caller, decided);
+        }
     }
 
     public void readVenue(Caller caller, Envelope sender, Call.ReadVenue call) {

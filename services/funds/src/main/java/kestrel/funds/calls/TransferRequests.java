@@ -103,7 +103,11 @@ public final class TransferRequests {
             if (reply == null) {
                 waitingBatches.add(chunk.call.batchId());
             } else {
-                outbox.reply(chunk.caller, reply);
+                if (reply instanceof Reply.Transferred) {
+                    outbox.replyLasting(chunk.caller, reply);
+                } else {
+                    outbox.reply(chunk.caller, reply);
+                }
                 each.remove();
             }
         }

@@ -24,6 +24,7 @@ public final class Chaos {
 
     private final String name;
     private final Scenario scenario;
+    private boolean hasChosenPorts;
 
     private Chaos(String name, Scenario scenario) {
         this.name = name;
@@ -57,6 +58,7 @@ public final class Chaos {
         if (settings.workload == Workload.AUCTION) {
             throw new CommandException("--workload auction is only for bench");
         }
+        hasChosenPorts = plan.basePort != 0;
         settings.readAfterFills = true;
         settings.cancelEverything = true;
         Map<Setting, Long> tuning = new HashMap<>(scenario.arrange(settings, scale));
@@ -69,6 +71,16 @@ public final class Chaos {
     }
 
     public Summary run(Target target, Settings settings, Scale scale) {
+        if (!scenario.needsStandby()) {
+            return play(target, settings, scale);
+        }
+        try (SecondSite standby = new SecondSite(target, hasChosenPorts)) {
+            target.addStandby(standby.cluster());
+            return play(target, settings, scale);
+        }
+    }
+
+    private Summary play(Target target, Settings settings, Scale scale) {
         try (Run run = new Run(target, settings)) {
             run.figure("scenario", name);
             run.start();
@@ -115,6 +127,9 @@ public final class Chaos {
         }
         for (Expansion expansion : Expansion.values()) {
             all.put(word(expansion), expansion);
+        }
+        for (SiteChange change : SiteChange.values()) {
+            all.put(word(change), change);
         }
         for (Fault fault : Fault.values()) {
             all.put(word(fault), new InTurn(fault, fault.victims()));

@@ -19,6 +19,10 @@ interface Scenario {
         return 1;
     }
 
+    default boolean needsStandby() {
+        return false;
+    }
+
     /** Adapts the traffic to the story, and returns the cluster's settings, which the user's own override. */
     Map<Setting, Long> arrange(Settings settings, Scale scale);
 

@@ -21,6 +21,7 @@ import kestrel.checker.History;
 import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
+import kestrel.client.Report;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
@@ -163,6 +164,21 @@ public final class Load implements Generators {
             Hardship all = new Hardship(accounts, pairs);
             Iterator<Hardship> each = parts.iterator();
             forEach(_ -> all.add(each.next()));
+            return all;
+        };
+    }
+
+    /** Has the senders keep every report from now on, as it came. The supplier fetches them. */
+    public Supplier<List<Report>> keepReports() {
+        List<List<Report>> parts = new ArrayList<>();
+        forEach(sender -> {
+            parts.add(new ArrayList<>());
+            sender.keepReportsIn(parts.getLast());
+        });
+        return () -> {
+            List<Report> all = new ArrayList<>();
+            Iterator<List<Report>> each = parts.iterator();
+            forEach(_ -> all.addAll(each.next()));
             return all;
         };
     }

@@ -57,6 +57,7 @@ final class Sender implements Agent, ReportListener {
 
     private @Nullable Witness witness;
     private @Nullable Journeys journeys;
+    private @Nullable List<Report> kept;
     private long messageFlight;
     private boolean blocked;
     private int inFlight;
@@ -95,6 +96,10 @@ final class Sender implements Agent, ReportListener {
 
     void follow(Hardship some) {
         hardships.add(some);
+    }
+
+    void keepReportsIn(List<Report> list) {
+        kept = list;
     }
 
     void recordJourneysInto(Journeys sample) {
@@ -281,6 +286,9 @@ final class Sender implements Agent, ReportListener {
         // Reading the clock costs a good part of a report, and what follows a first result is not timed.
         boolean timed = report.firstResult || (report.event != Event.DONE && report.event != Event.RESTING);
         long nowNanos = timed ? System.nanoTime() : 0;
+        if (kept != null) {
+            kept.add(report.copy());
+        }
         if (witness == null) {
             origin.include(report);
         } else {

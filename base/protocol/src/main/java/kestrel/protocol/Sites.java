@@ -1,0 +1,77 @@
+package kestrel.protocol;
+
+/**
+ * Which site runs the venue, and how it stands with its standby.
+ *
+ * @param live how many promotions the venue has had. Its standby has the next number
+ * @param sinceMicros the time of the last entry that it took over from the site before
+ * @param pairing tells the standby from any other that was made for this site. Zero if there is none
+ * @param witness where the witness is, in words that the live site's hosts can open
+ * @param leaseMillis how long a funds member may go on after the standby or the witness has last agreed
+ * @param attachment the version of the venue that last attached the standby
+ */
+public record Sites(
+        int live, long sinceMicros, Stage stage, long pairing, String witness, long leaseMillis, long attachment) {
+    public static final Sites FIRST = promoted(0, 0);
+
+    /** Ordinals are stored. */
+    public enum Stage {
+        ALONE,
+        /** The standby may lack confirmed transfers, so it cannot be promoted. Nothing waits for it. */
+        DETACHED,
+        /** Transfers wait for the standby, and the live site needs a lease. */
+        ATTACHED,
+        /** The live site has logged its last request, and the standby goes on from there. */
+        HANDED_OVER,
+        /** Never logged. A standby's members give their own site's processes the venue at this stage. */
+        FOLLOWING
+    }
+
+    public static Sites promoted(int live, long sinceMicros) {
+        return new Sites(live, sinceMicros, Stage.ALONE, 0, "", 0, 0);
+    }
+
+    public Sites alone() {
+        return promoted(live, sinceMicros);
+    }
+
+    public Sites paired(long newPairing, String newWitness, long newLeaseMillis) {
+        return new Sites(live, sinceMicros, Stage.DETACHED, newPairing, newWitness, newLeaseMillis, 0);
+    }
+
+    public boolean hasStandby() {
+        return stage != Stage.ALONE;
+    }
+
+    /** Whether the standby could be promoted, so that the live site must allow for it. */
+    public boolean isBound() {
+        return stage == Stage.ATTACHED || stage == Stage.HANDED_OVER;
+    }
+
+    public Sites at(Stage next) {
+        return new Sites(live, sinceMicros, next, pairing, witness, leaseMillis, attachment);
+    }
+
+    public Sites attachedAt(long venueVersion) {
+        return new Sites(live, sinceMicros, Stage.ATTACHED, pairing, witness, leaseMillis, venueVersion);
+    }
+
+    public long leaseNanos() {
+        return leaseMillis * 1_000_000;
+    }
+
+    public Encoder write(Encoder out) {
+        return out.varint(live)
+                .varint(sinceMicros)
+                .code(stage)
+                .i64(pairing)
+                .text(witness)
+                .varint(leaseMillis)
+                .varint(attachment);
+    }
+
+    public static Sites read(Decoder in) {
+        return new Sites(
+                in.count(), in.varint(), in.code(Stage.values()), in.i64(), in.text(), in.varint(), in.varint());
+    }
+}

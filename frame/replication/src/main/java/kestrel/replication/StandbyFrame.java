@@ -1,0 +1,33 @@
+package kestrel.replication;
+
+import java.util.List;
+import kestrel.log.Cursor;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.StandbyMember;
+import org.jspecify.annotations.Nullable;
+
+/** What a standby's member sees of its {@link Replica}. */
+record StandbyFrame(Replica replica) implements StandbyMember.Owner {
+    @Override
+    public @Nullable ReplicatedLog log() {
+        return replica.log;
+    }
+
+    @Override
+    public @Nullable Venue loggedVenue() {
+        return replica.state == null ? null : replica.state.venue();
+    }
+
+    @Override
+    public long appliedPosition() {
+        return replica.state == null ? 0 : replica.state.position();
+    }
+
+    @Override
+    public List<Cursor> takenResults() {
+        return replica.state == null
+                ? List.of()
+                : replica.state.capture().header().inputs();
+    }
+}

@@ -1,0 +1,191 @@
+package kestrel.replication.site;
+
+import java.util.Arrays;
+import java.util.Objects;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Group;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A funds member's right to take part while its site has a standby that could be promoted. It comes from two of three: this site, and
+ * either the witness or the standby, for which any two of its members speak. A promotion has both refuse, and waits the lease out.
+ * verify/model/lease.pml has the rules.
+ *
+ * <p>A lease runs from when it was asked for, and a member that has restarted has none.
+ */
+public final class SiteLease {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long ASK_GAP_NANOS = 100_000_000;
+    private static final int WITNESS_READS_PER_LEASE = 10;
+    /** A leap of the clock ends a lease for one round trip, which is no reason for an election. */
+    private static final long BRIEF_LAPSE_NANOS = 500_000_000;
+
+    /** What a standby's member answers. */
+    enum Answer {
+        GRANTED,
+        /** It has restarted, and has not read the witness since. */
+        UNSURE,
+        PROMOTED
+    }
+
+    private final Group group;
+    private final SiteSpec site;
+    private final LeaseClock clock;
+    private final StandbyProgress standby;
+    private final long[] grantedAt = new long[ClusterSpec.MEMBERS];
+
+    private Sites sites = Sites.FIRST;
+    private @Nullable Witness witness;
+    private long renewedAt = NEVER;
+    private long askAt;
+    private long heldAt;
+    private long waived;
+    private boolean held = true;
+    private boolean promoted;
+
+    public SiteLease(Group group, SiteSpec site) {
+        this.group = group;
+        this.site = site;
+        clock = new LeaseClock(group.host.platform());
+        standby = new StandbyProgress(group.host.mesh());
+    }
+
+    /**
+     * Whether the member may count its syncs, and commit, in this turn. Every sync that it knows of has ended before this call.
+     *
+     * @param venue the latest that it knows, committed or not
+     */
+    public boolean admits(@Nullable Venue venue, long commit, long nowNanos) {
+        follow(venue != null && site.runs(venue) ? venue.sites() : Sites.FIRST);
+        if (witness == null) {
+            return true;
+        }
+        standby.observe(commit, nowNanos);
+        long now = clock.nanos();
+        renew(witness, now, nowNanos);
+        boolean holds = !hasEnded() && (!sites.isBound() || now - renewedAt < sites.leaseNanos() || isWaived());
+        if (holds != held && !hasEnded()) {
+            group.note(holds ? "has its site's lease" : "has no lease for its site, and takes no part until it has");
+        }
+        held = holds;
+        heldAt = held ? nowNanos : heldAt;
+        return held;
+    }
+
+    /** Whether it has been without the lease for so long that clients should look elsewhere. */
+    public boolean hasLapsed() {
+        return !held && (renewedAt == NEVER || group.host.platform().nanos() - heldAt > BRIEF_LAPSE_NANOS);
+    }
+
+    /** Whether the standby is being promoted by force, or has been. */
+    public boolean hasEnded() {
+        return promoted || (witness != null && witness.saysPromoted());
+    }
+
+    /** For a lease that {@link #hasLapsed}. */
+    public String describeLapse() {
+        return "it reaches neither the standby site nor the witness ("
+                + Objects.requireNonNull(witness).trouble()
+                + "), so the standby may have been promoted. Bring either back. If both are gone for good, run"
+                + " kestrel standby detach --force";
+    }
+
+    /** A reply that must outlast this site may leave once its batch ends at or before this. */
+    public long copied() {
+        return standby.copied();
+    }
+
+    public SiteStatus status(SiteStatus.Part part) {
+        long nowNanos = group.host.platform().nanos();
+        return new SiteStatus(
+                hasEnded() ? sites.at(Sites.Stage.HANDED_OVER) : sites,
+                part,
+                witness == null ? 0 : standby.lagNanos(nowNanos),
+                standby.isHeard(nowNanos),
+                witness == null ? "" : witness.trouble(),
+                "",
+                standby.shortfall(nowNanos),
+                0);
+    }
+
+    StandbyProgress standby() {
+        return standby;
+    }
+
+    @Nullable
+    Witness witness() {
+        return witness;
+    }
+
+    Witness open(Sites pair) {
+        return new Witness(
+                group.host.platform(),
+                () -> site.witnesses().apply(pair.witness()),
+                pair.pairing(),
+                group.name(group.self));
+    }
+
+    /** Whether it would hold a lease if it needed one. */
+    boolean isRenewed() {
+        return clock.nanos() - renewedAt < sites.leaseNanos() / 2;
+    }
+
+    /** On an operator's word that this standby will never be promoted. It lasts until the process stops. */
+    void waive(long pairing) {
+        waived = pairing;
+    }
+
+    private boolean isWaived() {
+        return waived == sites.pairing();
+    }
+
+    private void follow(Sites now) {
+        if (now.pairing() != sites.pairing()) {
+            promoted = hasEnded();
+            witness = now.hasStandby() ? open(now) : null;
+            standby.expect(now.pairing());
+            Arrays.fill(grantedAt, NEVER);
+            renewedAt = NEVER;
+            held = true;
+        }
+        sites = now;
+    }
+
+    private void renew(Witness from, long askedAt, long nowNanos) {
+        long pairing = sites.pairing();
+        if (from.isDue(nowNanos) || (!held && askedAt >= askAt && from.isIdle())) {
+            from.read(sites.leaseNanos() / WITNESS_READS_PER_LEASE, () -> onRenewed(pairing, askedAt));
+        }
+        if (askedAt < askAt) {
+            return;
+        }
+        askAt = askedAt + ASK_GAP_NANOS;
+        // Only the leader is told of each step, so only its figure for the lag is right.
+        Encoder question = new Encoder().i64(pairing).varint(standby.lagNanos(nowNanos));
+        standby.forEachLink((link, member) -> link.call(MessageType.ASK_SITE_LEASE, question, reply -> {
+            if (reply != null && pairing == sites.pairing()) {
+                onAnswer(member, reply.code(Answer.values()), askedAt);
+            }
+        }));
+    }
+
+    private void onAnswer(int member, Answer answer, long askedAt) {
+        promoted |= answer == Answer.PROMOTED;
+        if (answer == Answer.GRANTED) {
+            grantedAt[member] = askedAt;
+            long[] sorted = grantedAt.clone();
+            Arrays.sort(sorted);
+            onRenewed(sites.pairing(), sorted[1]);
+        }
+    }
+
+    private void onRenewed(long pairing, long askedAt) {
+        if (pairing == sites.pairing()) {
+            renewedAt = Math.max(renewedAt, askedAt);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package kestrel.replication.site;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Sites.Stage;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.site.WitnessFiles.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that the live site's leader makes to {@link Sites}: those that operators ask for, and attaching a standby that keeps up. */
+public final class SitePlanner {
+    /** A standby keeps up if it lags by less than this. It is attached once it has for as long. */
+    private static final long KEEPS_UP_NANOS = 1_000_000_000;
+
+    /** It is logged only if nothing has changed since it was found safe. */
+    private record Change(Sites from, Sites to, long term) {}
+
+    private record Proof(long afterPosition, Consumer<Encoder> answer) {}
+
+    private final Group group;
+    private final SiteLease lease;
+    private final List<Proof> proofs = new ArrayList<>();
+    private @Nullable Change wanted;
+    private long behindAt;
+    private long plannedAt;
+
+    public SitePlanner(Group group, SiteLease lease) {
+        this.group = group;
+        this.lease = lease;
+    }
+
+    /** Why the venue cannot take on a new standby, if it cannot. */
+    public static Optional<String> whyNoStandby(Venue venue) {
+        if (venue.sites().isBound()) {
+            return Optional.of("the venue has a standby; to replace it, stop it and run kestrel standby detach first");
+        }
+        return isUndivided(venue)
+                ? Optional.empty()
+                : Optional.of("a venue of several funds partitions cannot have a standby");
+    }
+
+    /** {@code led} is the venue as this member has decided it, or null if it does not lead */
+    public void onRequest(SiteRequest request, @Nullable Venue led, Consumer<String> answer) {
+        if (request.kind() == SiteRequest.Kind.ABANDON) {
+            lease.waive(request.sites().pairing());
+        }
+        if (lease.hasEnded()) {
+            answer.accept("the standby has been promoted");
+        } else if (led == null) {
+            answer.accept("");
+        } else if (led.sites().pairing() == request.sites().pairing()) {
+            change(request.kind(), led.sites(), answer);
+        } else if (request.kind() == SiteRequest.Kind.PAIR) {
+            pair(led, request.sites(), answer);
+        } else {
+            answer.accept(request.kind() == SiteRequest.Kind.HAND_OVER ? "it is no longer the venue's standby" : "");
+        }
+    }
+
+    /** Null if the venue is as it should be. Call it at each tick of a leader. */
+    public @Nullable Venue plan(Venue current, long nowNanos) {
+        Sites now = current.sites();
+        Change change = wanted;
+        wanted = null;
+        if (change != null && change.from.equals(now) && change.term == group.term() && isUndivided(current)) {
+            return logged(current, change.to);
+        }
+        Witness witness = lease.witness();
+        if (witness == null) {
+            return null;
+        }
+        if (now.stage() == Stage.ATTACHED && witness.saysDetached(now.attachment())) {
+            return logged(current, now.at(Stage.DETACHED));
+        }
+        if (now.stage() != Stage.DETACHED
+                || nowNanos - plannedAt > KEEPS_UP_NANOS
+                || !unfitness(nowNanos).isEmpty()) {
+            behindAt = nowNanos;
+        }
+        plannedAt = nowNanos;
+        return nowNanos - behindAt >= KEEPS_UP_NANOS && lease.isRenewed()
+                ? logged(current, now.attachedAt(current.version() + 1))
+                : null;
+    }
+
+    /**
+     * A standby's member asks how far the log has committed. It is told once a later entry has, which proves that this member still led,
+     * and that this site was still the live one.
+     */
+    public void onAskCommit(long logEnd, Consumer<Encoder> answer) {
+        proofs.add(new Proof(logEnd, answer));
+    }
+
+    public void onCommit(long commit) {
+        while (!proofs.isEmpty() && proofs.getFirst().afterPosition < commit) {
+            proofs.removeFirst().answer.accept(new Encoder().varint(commit));
+        }
+    }
+
+    public void onLeadLost() {
+        proofs.forEach(proof -> proof.answer.accept(new Encoder(0)));
+        proofs.clear();
+    }
+
+    private void pair(Venue led, Sites pair, Consumer<String> answer) {
+        whyNoStandby(led).ifPresentOrElse(answer, () -> {
+            Witness witness = lease.open(pair);
+            witness.begin(reached -> answer.accept(reached ? want(led.sites(), pair) : cannotWrite(witness)));
+        });
+    }
+
+    private void change(SiteRequest.Kind kind, Sites now, Consumer<String> answer) {
+        Sites alone = now.alone();
+        switch (kind) {
+            case PAIR, SEIZE -> answer.accept("");
+            case DETACH -> detach(now, now.at(Stage.DETACHED), answer);
+            case FORGET -> detach(now, alone, answer);
+            case ABANDON -> answer.accept(want(now, alone));
+            case HAND_OVER -> {
+                String why = now.stage() == Stage.ATTACHED
+                        ? unfitness(group.host.platform().nanos())
+                        : SiteStatus.DETACHED;
+                answer.accept(why.isEmpty() ? want(now, now.at(Stage.HANDED_OVER)) : why);
+            }
+        }
+    }
+
+    /** A standby that is away cannot be told. So the witness must know before any transfer goes on without it. */
+    private void detach(Sites now, Sites next, Consumer<String> answer) {
+        Witness witness = lease.witness();
+        if (witness == null || !now.isBound()) {
+            answer.accept(now.isBound() ? "" : want(now, next));
+        } else {
+            witness.settle(
+                    now.attachment(),
+                    Verdict.DETACHED,
+                    done -> answer.accept(done ? want(now, next) : cannotWrite(witness)));
+        }
+    }
+
+    private String cannotWrite(Witness witness) {
+        return witness.saysPromoted()
+                ? "the standby has been promoted"
+                : group.name(group.self) + " cannot write to the witness: " + witness.trouble();
+    }
+
+    private String want(Sites from, Sites to) {
+        wanted = from.equals(to) ? wanted : new Change(from, to, group.term());
+        return "";
+    }
+
+    private String unfitness(long nowNanos) {
+        String shortfall = lease.standby().shortfall(nowNanos);
+        long lagNanos = lease.standby().lagNanos(nowNanos);
+        return shortfall.isEmpty() && lagNanos >= KEEPS_UP_NANOS
+                ? "it is " + lagNanos / 1_000_000 + " ms behind"
+                : shortfall;
+    }
+
+    private static boolean isUndivided(Venue venue) {
+        return venue.listing().partitions() == 1 && venue.placement().pendingSplit() == null;
+    }
+
+    private Venue logged(Venue current, Sites next) {
+        group.note(
+                switch (next.stage()) {
+                    case ALONE, FOLLOWING -> "the venue no longer has a standby";
+                    case DETACHED -> "the standby is detached: transfers do not wait for it, and it cannot be promoted";
+                    case ATTACHED -> "the standby has caught up: transfers now wait for it, and it can be promoted";
+                    case HANDED_OVER -> "hands the venue over to the standby";
+                });
+        return current.withSites(next).nextVersion();
+    }
+}

@@ -1,0 +1,93 @@
+package kestrel.replication.site;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.platform.Disk;
+import kestrel.protocol.History;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.SetHalted;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a funds member must know of its site before it has read the log.
+ *
+ * @param witnesses opens a {@link Sites#witness}. It runs on a worker, and may throw {@code UncheckedIOException}
+ * @param standby null unless the site was made as a standby
+ */
+public record SiteSpec(
+        Function<String, Disk> witnesses, @Nullable Standby standby) {
+    /** For a cluster that will never have a standby. */
+    public static final SiteSpec SOLE = new SiteSpec(
+            place -> {
+                throw new UncheckedIOException(new IOException("this cluster cannot open " + place));
+            },
+            null);
+
+    private static final int TERM_BITS = 24;
+
+    /**
+     * A site that follows another until it is promoted.
+     *
+     * @param number what {@link Sites#live} will be once this site is promoted
+     * @param followed the other site's processes and secret
+     * @param twins this site's own placement
+     */
+    public record Standby(
+            int number, long pairing, ClusterSpec followed, List<List<String>> twins, Supplier<Disk> witness) {
+        /** The logged placement names the other site's machines, and its archive's backups. */
+        Venue place(Venue logged) {
+            return logged.withPlacement(logged.placement()
+                    .withTwins(twins)
+                    .withEnrolled(List.of())
+                    .withIsolated(List.of())
+                    .withStopLeases(List.of())
+                    .withoutBackups());
+        }
+    }
+
+    /** Each site has terms of its own, so an entry's term says which site decided it. */
+    public long firstTerm() {
+        return standby == null ? 0 : (long) standby.number << TERM_BITS;
+    }
+
+    /** False for a venue that the site before this one logged. */
+    public boolean runs(Venue logged) {
+        return standby == null || logged.sites().live() >= standby.number;
+    }
+
+    /** A logged venue as this site's processes are to see it. */
+    public Venue view(Venue logged) {
+        return standby == null || runs(logged)
+                ? logged
+                : standby.place(logged).withSites(logged.sites().at(Sites.Stage.FOLLOWING));
+    }
+
+    /**
+     * The first venue that a promoted standby logs. Unless the other site handed over, it may have acknowledged more than this log
+     * has. So a new history begins, and the venue is halted until an operator opens it.
+     *
+     * @param lastStamp that of the other site's last entry
+     */
+    public Venue takeOver(Venue last, long lastStamp, long nowMicros, RandomGenerator random) {
+        Standby own = Objects.requireNonNull(standby);
+        Venue next = own.place(last)
+                .withSites(Sites.promoted(own.number, Stamp.micros(lastStamp)))
+                .nextVersion();
+        if (last.sites().stage() == Sites.Stage.HANDED_OVER) {
+            return next;
+        }
+        Listing listing = next.listing();
+        History begun = History.after(listing.history(), Stamp.micros(lastStamp), nowMicros / 1_000_000, random);
+        return new SetHalted(true)
+                .applyTo(next.withListing(listing.with(listing.standing().with(begun))));
+    }
+}

@@ -1,0 +1,80 @@
+package kestrel.replication.site;
+
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Sites;
+
+/**
+ * What one funds member, of either site, says of the two.
+ *
+ * @param lagNanos the age of the oldest commit that the standby has not confirmed
+ * @param witnessTrouble why this member cannot read the witness, or an empty text
+ * @param obstacle why the standby must not be promoted, or an empty text
+ * @param shortfall why it could not trade at once if it were, or an empty text
+ * @param compared how many times a standby's member has found a twin's checksum to be the live site's
+ */
+public record SiteStatus(
+        Sites sites,
+        Part part,
+        long lagNanos,
+        boolean hearsOtherSite,
+        String witnessTrouble,
+        String obstacle,
+        String shortfall,
+        long compared) {
+
+    public static final String DETACHED =
+            "it is detached, so it may lack confirmed transfers until it has caught up with the live site";
+
+    public enum Part {
+        LEADS,
+        VOTES,
+        /** A standby's member that has caught up since it started, and so has all that it ever confirmed. */
+        FOLLOWS,
+        /** One that has not. It can join a promotion only with the word of both others. */
+        CATCHES_UP,
+        /** Its site is being promoted, and has yet to log that. */
+        TAKES_OVER
+    }
+
+    public boolean isOfStandby() {
+        return part != Part.LEADS && part != Part.VOTES;
+    }
+
+    public void report(Vitals out) {
+        if (!sites.hasStandby()) {
+            return;
+        }
+        out.add(Vital.WITNESS_REACHED, witnessTrouble.isEmpty());
+        if (part != Part.VOTES) {
+            out.add(Vital.STANDBY_LAG_SECONDS, lagNanos / 1000);
+            out.add(Vital.STANDBY_ATTACHED, sites.isBound());
+            out.add(Vital.STANDBY_READY, sites.isBound() && obstacle.isEmpty() && shortfall.isEmpty());
+        }
+    }
+
+    public Encoder write() {
+        return sites.write(new Encoder())
+                .code(part)
+                .varint(lagNanos)
+                .flag(hearsOtherSite)
+                .text(witnessTrouble)
+                .text(obstacle)
+                .text(shortfall)
+                .varint(compared);
+    }
+
+    public static SiteStatus read(Decoder in) {
+        return new SiteStatus(
+                Sites.read(in),
+                in.code(Part.values()),
+                in.varint(),
+                in.flag(),
+                in.text(),
+                in.text(),
+                in.text(),
+                in.varint());
+    }
+}

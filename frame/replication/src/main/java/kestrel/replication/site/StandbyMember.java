@@ -1,0 +1,293 @@
+package kestrel.replication.site;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import kestrel.log.Cursor;
+import kestrel.pipeline.Store;
+import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.platform.Agent;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.replication.Learner;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.StandbyPeers.Stance;
+import kestrel.replication.site.WitnessFiles.Verdict;
+import kestrel.replication.watch.Census;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A funds member of a standby site, until that is promoted. It copies the live site's committed entries, and takes them as committed
+ * here once two of the three have synced them. So the live site is like a leader of term zero, and a promotion is only the end of that
+ * term: the members then elect one of themselves, whose log has all that any of them had passed on or confirmed.
+ */
+public final class StandbyMember {
+
+    /** For clocks that run at different speeds. */
+    private static final int MARGINS_PER_LEASE = 10;
+
+    private static final long WITNESS_GAP_NANOS = 500_000_000;
+    /** A member that starts while the live site is away is live after this long, with what it has. */
+    private static final long START_PATIENCE_NANOS = 3_000_000_000L;
+
+    /** What the member's frame knows. */
+    public interface Owner {
+        /** Null while there is none to use. */
+        @Nullable
+        ReplicatedLog log();
+
+        /** As logged, and as far as the state has been applied. Null while the state is being loaded. */
+        @Nullable
+        Venue loggedVenue();
+
+        long appliedPosition();
+
+        /** How far the state has taken each shard's log, and last the ledger. */
+        List<Cursor> takenResults();
+    }
+
+    private final Group group;
+    private final SiteSpec site;
+    private final SiteSpec.Standby spec;
+    private final Store<?> store;
+    private final Census census;
+    private final Owner owner;
+    private final FollowedSite followed;
+    private final StandbyPeers peers;
+    private final Witness witness;
+    private final Derivation derivation;
+    private final BitSet liveServices = new BitSet();
+
+    private @Nullable Learner learner;
+    private Sites sites = Sites.FIRST;
+    private long venueVersion;
+    /** Its disk may be from before its own promotion, so it grants nothing until it has read the witness. */
+    private boolean mayGrant;
+
+    private boolean refuses;
+    private long fencedAt = Agent.IDLE;
+    private boolean caughtUp;
+    private boolean live;
+    private String shortfall = "it is starting";
+    private long tickAt;
+
+    public StandbyMember(Group group, SiteSpec site, Store<?> store, Census census, Owner owner) {
+        this.group = group;
+        this.site = site;
+        this.store = store;
+        this.census = census;
+        this.owner = owner;
+        spec = Objects.requireNonNull(site.standby());
+        followed = new FollowedSite(group, spec, this::answerForLease);
+        peers = new StandbyPeers(group);
+        witness =
+                new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
+        derivation = new Derivation(group, spec.twins());
+    }
+
+    /** One turn. Returns true, once, when the site has been promoted and the member must join its consensus. */
+    public boolean step(long nowNanos) {
+        ReplicatedLog log = owner.log();
+        followVenue();
+        followWitness(nowNanos);
+        if (isPromoted(log, nowNanos)) {
+            stopCopying();
+            derivation.close();
+            followed.close();
+            peers.tell(StandbyPeers.Word.JOINED, nowNanos);
+            return true;
+        }
+        long synced = log != null && counts() ? log.log.durable() : 0;
+        if (log != null) {
+            copy(log, nowNanos);
+            log.commitTo(peers.commit(synced));
+        }
+        long commit = log == null ? 0 : log.commit();
+        peers.tell(new StandbyPeers.Word(refuses ? Stance.REFUSES : Stance.FOLLOWS, synced, commit), nowNanos);
+        if (nowNanos >= tickAt) {
+            tickAt = Upkeep.nextTick(nowNanos);
+            shortfall = findShortfall();
+            if (owner.loggedVenue() != null) {
+                derivation.step(nowNanos, owner::takenResults);
+            }
+        }
+        followed.report(
+                commit, nowNanos, () -> new StandbyProgress.Report(spec.pairing(), group.self, commit, unfitness()));
+        return false;
+    }
+
+    /** The end of a turn. Returns when the next is due. */
+    public long flush(long nowNanos) {
+        return followed.step(nowNanos);
+    }
+
+    /** Whether it has all that it ever confirmed, and has never voted. It then has nothing to recover when it joins. */
+    public boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    public boolean isLive() {
+        return live;
+    }
+
+    /** For a log that is being replaced. */
+    public void onClosing() {
+        stopCopying();
+        followed.forgetProof();
+        caughtUp = false;
+        live = false;
+    }
+
+    /** Why it does not follow, or an empty text. */
+    public String waitsFor() {
+        if (learner != null && learner.isDiverged()) {
+            return "the live site has another history; make a new standby";
+        }
+        if (learner != null && learner.lacksNext()) {
+            return "the live site no longer has the next entries, in its log or its archive; make a new standby";
+        }
+        if (census.isShortOfDisk()) {
+            return "a disk of the standby is short, so it copies nothing";
+        }
+        return counts() ? "" : "it has heard neither the live site nor both other members";
+    }
+
+    public SiteStatus status() {
+        long nowNanos = group.host.platform().nanos();
+        return new SiteStatus(
+                sites,
+                refuses ? SiteStatus.Part.TAKES_OVER : caughtUp ? SiteStatus.Part.FOLLOWS : SiteStatus.Part.CATCHES_UP,
+                followed.lagNanos(nowNanos),
+                followed.isHeard(nowNanos),
+                witness.trouble(),
+                obstacle(),
+                shortfall,
+                derivation.compared());
+    }
+
+    public void onRequest(SiteRequest request, Consumer<String> answer) {
+        boolean forced = request.kind() == SiteRequest.Kind.SEIZE;
+        if (!forced && request.kind() != SiteRequest.Kind.HAND_OVER) {
+            answer.accept("this is a standby's folder; name the live site's");
+        } else if (refuses || !obstacle().isEmpty()) {
+            answer.accept(refuses ? "" : obstacle());
+        } else if (forced) {
+            witness.settle(
+                    sites.attachment(),
+                    Verdict.PROMOTED,
+                    done -> answer.accept(
+                            done || !obstacle().isEmpty()
+                                    ? obstacle()
+                                    : "it cannot write to the witness: " + witness.trouble()));
+        } else {
+            followed.passOn(new SiteRequest(request.kind(), sites), answer);
+        }
+    }
+
+    private SiteLease.Answer answerForLease() {
+        return refuses ? SiteLease.Answer.PROMOTED : mayGrant ? SiteLease.Answer.GRANTED : SiteLease.Answer.UNSURE;
+    }
+
+    private void followVenue() {
+        Venue logged = owner.loggedVenue();
+        if (logged != null && logged.version() != venueVersion) {
+            venueVersion = logged.version();
+            sites = logged.sites();
+            followed.presume(logged.placement());
+        }
+    }
+
+    /** No lease begins once the witness and two members refuse. */
+    private void followWitness(long nowNanos) {
+        if (witness.isDue(nowNanos)) {
+            witness.read(WITNESS_GAP_NANOS, () -> mayGrant = true);
+        }
+        if (!refuses && (witness.saysPromoted() || peers.any(Stance.REFUSES))) {
+            refuses = true;
+            group.note("its site is being promoted by force; waiting for the other site's lease to run out");
+        }
+        if (refuses && peers.any(Stance.REFUSES)) {
+            fencedAt = Math.min(fencedAt, group.host.platform().nanos());
+        }
+    }
+
+    private boolean isPromoted(@Nullable ReplicatedLog log, long nowNanos) {
+        if (peers.any(Stance.HAS_JOINED)
+                || group.term() > site.firstTerm()
+                || (log != null && log.tail().epoch() > 0)) {
+            return true;
+        }
+        long waitNanos = sites.leaseNanos() + sites.leaseNanos() / MARGINS_PER_LEASE;
+        return sites.pairing() == spec.pairing()
+                && (sites.stage() == Sites.Stage.HANDED_OVER || nowNanos - waitNanos >= fencedAt);
+    }
+
+    /** It may have voted before a restart, and forgotten. Its syncs count once it knows that no election has been held here. */
+    private boolean counts() {
+        return followed.provedCommit() >= 0 || peers.haveBothSpoken();
+    }
+
+    private void copy(ReplicatedLog log, long nowNanos) {
+        if (log.log.end() == 0) {
+            group.setRefilling(true);
+        }
+        if (log.log.end() == 0 || (learner != null && learner.lacksNext())) {
+            store.replaceWith(header -> header.output().position() > log.log.end());
+        }
+        learner = learner == null ? followed.learn(log) : learner;
+        if (!census.isShortOfDisk()) {
+            learner.append(Math.max(owner.appliedPosition(), log.log.start()), _ -> false);
+        }
+        if (!caughtUp && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
+            caughtUp = true;
+            group.setRefilling(false);
+            group.note("follows the live site, and has caught up at " + log.log.end());
+        }
+        live |= counts() && (caughtUp || followed.silentNanos(nowNanos) > START_PATIENCE_NANOS);
+    }
+
+    private void stopCopying() {
+        if (learner != null) {
+            learner.close();
+            learner = null;
+        }
+    }
+
+    private String obstacle() {
+        if (owner.loggedVenue() == null) {
+            return group.name(group.self) + " is loading its state";
+        }
+        if (sites.pairing() != spec.pairing()) {
+            return "its log does not name it as the venue's standby";
+        }
+        return !sites.isBound() || witness.saysDetached(sites.attachment())
+                ? SiteStatus.DETACHED
+                : derivation.describe();
+    }
+
+    private String findShortfall() {
+        census.copyLive(liveServices);
+        Venue logged = owner.loggedVenue();
+        for (int index = 0; logged != null && index < spec.twins().size(); index++) {
+            if (!liveServices.get(index) && logged.placement().asideFrom(index) == 0) {
+                return "it has no live twin of "
+                        + ServiceNames.derived(index, logged.listing().shards());
+            }
+        }
+        return waitsFor();
+    }
+
+    /** Why the live site should neither attach this standby nor hand over to it. */
+    private String unfitness() {
+        if (!derivation.describe().isEmpty()) {
+            return derivation.describe();
+        }
+        if (!shortfall.isEmpty() || !caughtUp) {
+            return shortfall.isEmpty() ? "it is catching up" : shortfall;
+        }
+        return mayGrant || sites.isBound() ? "" : "it cannot read the witness: " + witness.trouble();
+    }
+}

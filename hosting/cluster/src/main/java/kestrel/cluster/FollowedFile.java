@@ -1,0 +1,82 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Setting;
+import kestrel.platform.Address;
+import kestrel.platform.Disk;
+import kestrel.replication.site.SiteSpec;
+
+/**
+ * What {@code credentials/followed.toml} holds: how a standby reaches the site that it follows.
+ *
+ * @param secret the followed site's
+ * @param members its funds members
+ */
+record FollowedFile(long pairing, String witness, String secret, List<ProcessSpec> members) {
+    static final String CREDENTIAL = "followed";
+
+    static FollowedFile read(ClusterFolder standby) {
+        return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
+            toml.only("version", "pairing", "witness", "secret", "member");
+            return new FollowedFile(
+                    HexFormat.fromHexDigitsToLong(toml.text("pairing")),
+                    toml.text("witness"),
+                    toml.text("secret"),
+                    toml.tables("member").stream().map(FollowedFile::readMember).toList());
+        });
+    }
+
+    /** For a funds member of any site. */
+    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
+        Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
+        if (folder.file().site() == 0) {
+            return new SiteSpec(witnesses, null);
+        }
+        FollowedFile file = read(folder);
+        return new SiteSpec(
+                witnesses,
+                new SiteSpec.Standby(
+                        folder.file().site(),
+                        file.pairing,
+                        new ClusterSpec(
+                                own.id(),
+                                file.secret,
+                                file.members,
+                                own.tuning().with(Setting.RELAYS, 0),
+                                own.tls()),
+                        StandbyFolder.twins(folder),
+                        () -> witnesses.apply(file.witness)));
+    }
+
+    /** Every value has been checked to need no escaping. */
+    void write(ClusterFolder standby) throws IOException {
+        StringBuilder toml = new StringBuilder("""
+                version = %s
+                pairing = "%016x"
+                witness = "%s"
+                secret = "%s"
+                """.formatted(TomlFile.VERSION, pairing, witness, secret));
+        for (ProcessSpec member : members) {
+            toml.append("""
+
+                    [[member]]
+                    name = "%s"
+                    partition = %s
+                    address = "%s"
+                    """.formatted(member.name(), member.partition(), member.address()));
+        }
+        DurableFiles.write(standby.credentialFile(CREDENTIAL), toml.toString(), DurableFiles.PRIVATE);
+    }
+
+    private static ProcessSpec readMember(TomlFile toml) {
+        toml.only("name", "partition", "address");
+        return new ProcessSpec(
+                toml.text("name"), Role.FUNDS, Address.parse(toml.text("address")), toml.count("partition"), null);
+    }
+}

@@ -1,0 +1,152 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.platform.Address;
+import kestrel.protocol.Placement;
+import kestrel.runtime.FolderDisk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the folder of a standby site. It has the live site's id, settings, keys and certificate authority. Its secret is its own, so no
+ * process of one site can be taken for its namesake at the other.
+ */
+public final class StandbyFolder {
+    private static final String FORMER = "before-site-";
+
+    private final ClusterFolder live;
+    private final ClusterFolder standby;
+    private final @Nullable ClusterFolder predecessor;
+
+    /**
+     * Checks all that it can, and changes nothing.
+     *
+     * @param path an empty folder, or that of the site which the live one took over from
+     * @param plan its hosts and ports. Null keeps a predecessor's, and otherwise means free ports on loopback
+     */
+    public StandbyFolder(
+            ClusterFolder live, List<ProcessSpec> liveProcesses, int number, Path path, @Nullable ClusterPlan plan) {
+        this.live = live;
+        predecessor = ClusterFolder.exists(path) ? ClusterFolder.open(path) : null;
+        if (predecessor != null ? !tookOverFrom(live, predecessor) : holdsAnything(path)) {
+            throw new CommandException(
+                    path + " is neither empty nor the folder of the site that this one took over from");
+        }
+        List<ProcessSpec> members =
+                plan == null && predecessor != null ? predecessor.members() : mirror(liveProcesses, plan);
+        if (plan == null && predecessor == null && ClusterFile.leavesLoopback(liveProcesses)) {
+            throw new CommandException("name the standby's machines with --hosts");
+        }
+        FolderEdits.check(live, members);
+        Set<Address> taken = liveProcesses.stream()
+                .flatMap(process -> process.addresses().stream())
+                .collect(Collectors.toSet());
+        members.stream()
+                .flatMap(member -> member.addresses().stream())
+                .filter(taken::contains)
+                .findFirst()
+                .ifPresent(address -> {
+                    throw new CommandException(
+                            "the live site listens on " + address + "; choose other hosts or another base port");
+                });
+        standby = new ClusterFolder(path, live.file().ofStandby(number, members));
+    }
+
+    /** A standby keeps its first placement until it is promoted. */
+    public static List<List<String>> twins(ClusterFolder standby) {
+        return Placer.place(standby.members(), standby.file().shards() + 1).twins();
+    }
+
+    /** The folder that a site had before this one was promoted, which is inside it if it has become the standby since. */
+    public static ClusterFolder before(ClusterFolder promoted, Path old) {
+        Path kept = old.resolve(FORMER + promoted.file().site());
+        ClusterFolder found = ClusterFolder.open(ClusterFolder.exists(kept) ? kept : old);
+        if (!tookOverFrom(promoted, found)) {
+            throw new CommandException(old + " is not the folder of the site that " + promoted.path() + " followed");
+        }
+        return found;
+    }
+
+    /** {@code fill} writes the data. If it fails, nothing of the standby is left. */
+    public ClusterFolder write(
+            List<ProcessSpec> liveProcesses, long pairing, WitnessPlace witness, Consumer<ClusterFolder> fill) {
+        Path path = standby.path();
+        try {
+            if (predecessor != null) {
+                setAside(predecessor);
+            }
+            FolderDisk.createFolders(path);
+            try {
+                FolderEdits.inherit(live, standby);
+                witness.install(standby);
+                List<ProcessSpec> funds = liveProcesses.stream()
+                        .filter(process -> process.role() == Role.FUNDS)
+                        .toList();
+                new FollowedFile(pairing, witness.name(), live.spec().secret(), funds).write(standby);
+                fill.accept(standby);
+                FolderEdits.complete(standby);
+            } catch (IOException | RuntimeException e) {
+                ownParts(path).forEach(ClusterFolder::deleteTree);
+                throw e;
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", path, e);
+        }
+        return standby;
+    }
+
+    /** Its disks are the only record of what a forced promotion lost. The cluster file goes last, so that a rerun finishes this. */
+    private void setAside(ClusterFolder old) throws IOException {
+        new LocalProcesses(old).stop(old.names());
+        Path kept = old.path().resolve(FORMER + live.file().site());
+        Path file = old.path().resolve(ClusterFolder.CLUSTER_FILE);
+        FolderDisk.createFolders(kept);
+        for (Path part : ownParts(old.path()).stream()
+                .sorted(Comparator.comparing(file::equals))
+                .toList()) {
+            Files.move(part, kept.resolve(part.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        }
+        new FolderDisk(kept).syncFolder("");
+        Progress.say("the old site's files are now in " + kept);
+    }
+
+    private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {
+        return promoted.file().site() > other.file().site()
+                && other.file().id() == promoted.file().id()
+                && FollowedFile.read(promoted).secret().equals(other.spec().secret());
+    }
+
+    private static boolean holdsAnything(Path path) {
+        return Files.exists(path)
+                && (!Files.isDirectory(path) || !ownParts(path).isEmpty());
+    }
+
+    private static List<Path> ownParts(Path path) {
+        return new FolderDisk(path)
+                .list("").stream()
+                        .filter(name -> !name.startsWith(FORMER) && !name.equals("lost+found"))
+                        .map(path::resolve)
+                        .toList();
+    }
+
+    private static List<ProcessSpec> mirror(List<ProcessSpec> processes, @Nullable ClusterPlan given) {
+        ToIntFunction<Role> count = role -> (int)
+                processes.stream().filter(process -> process.role() == role).count();
+        ClusterPlan plan = given == null ? new ClusterPlan(Layout.SMALL) : given;
+        plan.matching = Math.max(Placement.TWINS, count.applyAsInt(Role.MATCHING));
+        plan.gateways = count.applyAsInt(Role.GATEWAY);
+        plan.spares = count.applyAsInt(Role.SPARE);
+        return plan.members(count.applyAsInt(Role.FUNDS) / ClusterSpec.MEMBERS);
+    }
+}

@@ -1,0 +1,105 @@
+package kestrel.operations;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Entry;
+import kestrel.log.Folder;
+import kestrel.log.Segments;
+import kestrel.pipeline.Store;
+
+/** What a funds log had committed when its site stopped, as its members' disks and its archive show it. */
+final class AbandonedLog {
+    private static final int BLOCK_BYTES = 1 << 20;
+
+    /** One member's log, up to a place. */
+    private record Reach(Segments log, long end, long stamp) {}
+
+    private final Segments archived;
+    private final Reach committed;
+
+    /** @param members their data folders */
+    AbandonedLog(List<Folder> members, Folder archive, String service) {
+        archived = new Segments(archive.in(service));
+        List<Segments> logs = members.stream()
+                .map(data -> new Segments(data.in(Store.logPath(service))))
+                .filter(log -> !log.starts().isEmpty())
+                .toList();
+        if (logs.isEmpty()) {
+            throw new CommandException("the old folder has no funds member's log; copy their data folders into it");
+        }
+        // An entry that one disk has may also be on a disk that is missing.
+        boolean hasAll = logs.size() == members.size();
+        if (!hasAll) {
+            Progress.say("the old folder has " + logs.size() + " of the " + members.size()
+                    + " funds members' logs, so the last rows" + " may never have been acknowledged"
+                    + (logs.size() == 1 ? ", and later ones may be missing" : ""));
+        }
+        List<Reach> reaches = new ArrayList<>();
+        for (int i = 0; i < logs.size(); i++) {
+            reaches.add(common(logs.get(i), logs.get(hasAll ? (i + 1) % logs.size() : i)));
+        }
+        committed = Collections.max(reaches, Comparator.comparingLong(Reach::stamp));
+    }
+
+    /** Gives each committed entry after a place. */
+    void read(Cursor from, Consumer<Entry> entries) {
+        // The archive is whole, but may end sooner, so it serves only what the member has trimmed or cannot read.
+        Reader reader = new Reader(List.of(committed.log, archived), from);
+        while (reader.at.position() < committed.end) {
+            if (!reader.next()) {
+                throw new CommandException("neither the old site's funds log nor its archive can be read at position "
+                        + reader.at.position() + "; copy its archive into the old folder");
+            }
+            entries.accept(reader.entry);
+        }
+    }
+
+    private static Reach common(Segments one, Segments other) {
+        // From the newest segment that the two share, so that damage further back does not hide the end.
+        for (long start : one.starts().descendingSet()) {
+            Cursor from = one.startCursor(start);
+            if (from == null) {
+                continue;
+            }
+            Reader first = new Reader(List.of(one), from);
+            Reader second = new Reader(List.of(other), from);
+            Reach reach = null;
+            while (first.next() && second.next() && first.at.equals(second.at)) {
+                reach = new Reach(one, first.at.position(), first.entry.stamp());
+            }
+            if (reach != null) {
+                return reach;
+            }
+        }
+        return new Reach(one, 0, 0);
+    }
+
+    private static final class Reader {
+        final Entry entry = new Entry();
+        private final List<Segments> sources;
+        private final Block block = new Block(BLOCK_BYTES);
+        Cursor at;
+
+        Reader(List<Segments> sources, Cursor from) {
+            this.sources = sources;
+            at = from;
+        }
+
+        boolean next() {
+            if (!block.holds(at.position())
+                    && sources.stream().noneMatch(source -> source.readAfter(at, Long.MAX_VALUE, BLOCK_BYTES, block))) {
+                return false;
+            }
+            entry.read(block, at.position());
+            at = new Cursor(entry.end(), entry.chain());
+            return true;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package kestrel.operations;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.cluster.SitesView;
+import kestrel.cluster.StandbyFolder;
+import kestrel.cluster.WitnessPlace;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.Remark;
+import kestrel.replication.site.SitePlanner;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteRequest.Kind;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, detaches and promotes a standby site. The funds members do each step themselves, so a command that is cut short can be run again. */
+public final class Standby {
+    /** Long enough for any hiccup on the way to the standby and the witness, and short enough to wait out in a disaster. */
+    private static final long LEASE_MILLIS = 10_000;
+    /** An election at the live site is no sign that it is lost. */
+    private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    private final Cluster cluster;
+    private final Duration timeout;
+
+    /** {@code timeout} bounds each wait for the cluster. */
+    public Standby(Cluster cluster, Duration timeout) {
+        this.cluster = cluster;
+        this.timeout = timeout;
+    }
+
+    public SitesView view() {
+        return cluster.sites()
+                .orElseThrow(() -> new CommandException("no funds member answers; start the site with kestrel up"));
+    }
+
+    /** For the live site. See {@link StandbyFolder} for the path and the plan. */
+    public ClusterFolder init(Path path, Path witnessPath, @Nullable ClusterPlan plan) {
+        ClusterFolder live = cluster.folder();
+        var _ = live.operator();
+        WitnessPlace witness = WitnessPlace.of(witnessPath, List.of(live.path(), path));
+        Sites before = liveSites();
+        try (Site site = new Site(cluster, timeout)) {
+            SitePlanner.whyNoStandby(site.survey().wiring().venue()).ifPresent(why -> {
+                throw new CommandException(why);
+            });
+            List<ProcessSpec> processes = site.processes();
+            StandbyFolder folder = new StandbyFolder(live, processes, before.live() + 1, path, plan);
+            Sites pair = before.paired(new SecureRandom().nextLong() | 1, witness.name(), LEASE_MILLIS);
+            witness.install(live);
+            insist(
+                    Kind.PAIR,
+                    pair,
+                    "the venue to take on a standby",
+                    view -> view.sites().pairing() == pair.pairing());
+            try {
+                site.remark("add a standby site");
+                return folder.write(processes, pair.pairing(), witness, standby -> StandbySeed.fill(site, standby));
+            } catch (RuntimeException e) {
+                var _ = cluster.changeSites(new SiteRequest(Kind.FORGET, pair));
+                throw e;
+            }
+        }
+    }
+
+    /**
+     * For the live site: lets transfers go on without the standby.
+     *
+     * @param forGood whether the venue also forgets the standby, which would otherwise be attached again once it has caught up
+     * @param withoutWitness the operator's word that the standby will never be promoted
+     */
+    public void detach(boolean forGood, boolean withoutWitness) {
+        var _ = cluster.folder().operator();
+        Sites pair = liveSites();
+        if (!pair.hasStandby()) {
+            throw new CommandException("the venue has no standby");
+        }
+        Kind kind = withoutWitness ? Kind.ABANDON : forGood ? Kind.FORGET : Kind.DETACH;
+        insist(kind, pair, "the standby to be detached", view -> {
+            Sites now = view.sites();
+            if (!withoutWitness
+                    && !view.hasLeader()
+                    && view.members().stream()
+                            .noneMatch(member -> member.witnessTrouble().isEmpty())) {
+                throw new CommandException("no funds member reaches the witness, so the standby may have been promoted."
+                        + " If both are gone for good, add --force");
+            }
+            return view.hasLeader()
+                    && (now.pairing() != pair.pairing()
+                            || (kind == Kind.DETACH && (!now.isBound() || now.attachment() != pair.attachment())));
+        });
+        remark("detach the standby site" + (withoutWitness ? " without the witness" : forGood ? " for good" : ""));
+    }
+
+    /** For a standby. Returns the venue once this site leads it, when the other can confirm nothing more. */
+    public Venue promote(boolean force) {
+        var _ = cluster.folder().operator();
+        SitesView first = view();
+        if (cluster.folder().file().site() == 0 || first.isSuperseded()) {
+            throw new CommandException(cluster.folder().path() + " is not a standby's folder");
+        }
+        if (follows(first)) {
+            boolean reached = handOver(force);
+            if (!reached && !force) {
+                throw new CommandException("the live site cannot be reached. If it is lost, add --force,"
+                        + " which may lose its last orders and trades");
+            }
+            if (!reached) {
+                require(view().obstacle());
+                insist(Kind.SEIZE, first.sites(), "the witness", view -> !follows(view));
+                Progress.say("the witness now names this site; waiting for the other's lease to run out");
+            }
+        }
+        Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
+        return remark("promote the standby site");
+    }
+
+    /** Returns false if the live site is silent. */
+    private boolean handOver(boolean force) {
+        SitesView last = insist(Kind.HAND_OVER, view().sites(), "the live site to hand over", view -> {
+            if (!follows(view) || (!view.best().hearsOtherSite() && view.best().lagNanos() > SILENCE.toNanos())) {
+                return true;
+            }
+            require(force ? view.obstacle() : view.whyNotReady());
+            requireGateway();
+            return false;
+        });
+        return !follows(last);
+    }
+
+    private void requireGateway() {
+        List<String> gateways = cluster.folder().members(Role.GATEWAY).stream()
+                .map(ProcessSpec::name)
+                .toList();
+        require(
+                cluster.status(gateways).stream().anyMatch(state -> state.status() != null)
+                        ? ""
+                        : "none of its gateways runs");
+    }
+
+    private static boolean follows(SitesView view) {
+        return view.isStandby() && !view.isBeingPromoted();
+    }
+
+    private static void require(String obstacle) {
+        if (!obstacle.isEmpty()) {
+            throw new CommandException("the standby cannot be promoted: " + obstacle);
+        }
+    }
+
+    private Sites liveSites() {
+        SitesView view = view();
+        if (view.isStandby() || view.isSuperseded()) {
+            throw new CommandException(
+                    (view.isStandby() ? "this is a standby's folder" : "the venue has moved to its other site")
+                            + "; give --dir the live site's");
+        }
+        return view.sites();
+    }
+
+    /** Asks until it has been done, since the member that was asked may lose the lead first. */
+    private SitesView insist(Kind kind, Sites pair, String goal, Predicate<SitesView> isDone) {
+        Site.await(goal, timeout, () -> {
+            if (isDone.test(view())) {
+                return Optional.empty();
+            }
+            cluster.changeSites(new SiteRequest(kind, pair))
+                    .filter(_ -> !isDone.test(view()))
+                    .ifPresent(why -> {
+                        throw new CommandException(
+                                kind == Kind.HAND_OVER || kind == Kind.SEIZE
+                                        ? "the standby cannot be promoted: " + why
+                                        : why);
+                    });
+            return Optional.of("funds has not logged it");
+        });
+        return view();
+    }
+
+    private Venue remark(String text) {
+        return Site.withClient(cluster.folder(), client -> client.operate(new Remark(text)));
+    }
+}

@@ -1,0 +1,138 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import kestrel.gateway.Gateway;
+import kestrel.node.Node;
+import kestrel.pipeline.health.Inspector;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.platform.Address;
+import kestrel.platform.Disk;
+import kestrel.protocol.Encoder;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteSpec;
+import kestrel.replication.site.SiteStatus;
+import kestrel.simworld.Host;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
+
+/** One of two sites: the production nodes, and an operator's tool that no fault touches. */
+final class SimSite {
+    private static final Duration ROUND = Duration.ofMillis(50);
+    private static final long GENESIS_MICROS = 1_700_000_000_000_000L;
+
+    final ClusterSpec spec;
+    final List<Machine> machines = new ArrayList<>();
+    private final World world;
+    private final Host tool;
+    private final Inspector inspector;
+    private final LogAgreement logs = new LogAgreement();
+    private final Map<String, WitnessMount> mounts = new TreeMap<>();
+    private final Map<String, SiteStatus> statuses = new TreeMap<>();
+
+    /** A standby starts from the venue's first entry, and so catches up from the other site's archive. */
+    SimSite(World world, Blueprint blueprint, ClusterSpec spec, Disk witness, Function<Disk, SiteSpec> site) {
+        this.world = world;
+        this.spec = spec;
+        SimDisk archive = new SimDisk(world.newRandom());
+        for (ProcessSpec process : spec.processes()) {
+            String name = process.address().host();
+            Host host = world.host(name);
+            WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
+            mounts.put(name, mount);
+            var launch =
+                    new Program.Launch(spec, process.name(), host.disk(), archive, blueprint.tradesPerEntry(), false);
+            machines.add(new Machine(
+                    world,
+                    new ProcessSpec(
+                            name, process.role(), process.address(), process.partition(), process.clientAddress()),
+                    launch,
+                    () -> false,
+                    () -> false));
+            machines.getLast().install((given, platform) -> new NodeProgram(given, site.apply(mount), platform));
+            if (process.role() == Role.GATEWAY) {
+                Machine gateway = machines.getLast();
+                host.onCrash(cause -> {
+                    if (!Gateway.MOVED.equals(cause.getMessage())) {
+                        throw new Failure(name + " stopped: " + cause, cause);
+                    }
+                    world.after(0, gateway::destroy);
+                });
+            }
+            if (process.role() == Role.FUNDS) {
+                Node.init(spec, process.name(), host.disk(), blueprint.venue(), GENESIS_MICROS);
+            }
+        }
+        tool = world.host("tool of " + machines.getFirst().name());
+        inspector = tool.start(platform -> new Inspector(platform, spec));
+        makeRound();
+    }
+
+    List<Machine> members() {
+        return machines.stream().filter(Machine::isFunds).toList();
+    }
+
+    List<Address> gateways() {
+        return spec.processes().stream()
+                .map(ProcessSpec::clientAddress)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    boolean leads() {
+        return machines.stream().anyMatch(machine -> machine.isFunds() && machine.leads());
+    }
+
+    WitnessMount mountOf(Machine machine) {
+        return Objects.requireNonNull(mounts.get(machine.name()));
+    }
+
+    void setWitness(WitnessMount.State state) {
+        mounts.values().forEach(mount -> mount.state = state);
+    }
+
+    /** How many members said so when they were last asked. */
+    long count(Predicate<SiteStatus> test) {
+        return statuses.values().stream().filter(test).count();
+    }
+
+    /** Asks every member. The listener hears each refusal. */
+    void ask(SiteRequest request, Consumer<String> refusals) {
+        tool.post(() -> spec.members(0)
+                .forEach(member -> inspector.call(member, MessageType.CHANGE_SITES, request.write(), reply -> {
+                    String why = reply == null ? "" : reply.text();
+                    if (!why.isEmpty()) {
+                        refusals.accept(why);
+                    }
+                })));
+    }
+
+    String describe() {
+        return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", "\n  ")) + statuses;
+    }
+
+    private void makeRound() {
+        for (Machine machine : machines) {
+            machine.startIfDue();
+            machine.logs().forEach(log -> logs.check(log, world.nanos()));
+        }
+        tool.post(() -> spec.members(0)
+                .forEach(member -> inspector.call(
+                        member,
+                        MessageType.ASK_SITES,
+                        new Encoder(0),
+                        reply -> statuses.compute(member, (_, _) -> reply == null ? null : SiteStatus.read(reply)))));
+        world.after(ROUND.toNanos(), this::makeRound);
+    }
+}

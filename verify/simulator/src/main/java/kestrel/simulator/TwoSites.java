@@ -1,0 +1,331 @@
+package kestrel.simulator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import kestrel.client.ClientException;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.platform.Address;
+import kestrel.platform.Disk;
+import kestrel.protocol.Allowance;
+import kestrel.protocol.History;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Words;
+import kestrel.protocol.client.Closure;
+import kestrel.protocol.operate.SetHalted;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteRequest.Kind;
+import kestrel.replication.site.SiteSpec;
+import kestrel.replication.site.SiteStatus;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed's story of two sites and a witness. Whatever it is, the first site confirms nothing that was sent after the standby began to
+ * lead, and the site that is live in the end has every deposit and freeze that either confirmed.
+ */
+public final class TwoSites {
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    private static final Duration GLANCE = Duration.ofMillis(10);
+    private static final long PAIRING = 7;
+
+    enum Story {
+        PLANNED,
+        FORCED,
+        /** One operator detaches the standby while another promotes it. */
+        RIVALS,
+        /** The witness is lost for a while, and then the standby. */
+        OUTAGES
+    }
+
+    private final long seed;
+    private final World world;
+    private final RandomGenerator random;
+    private final Duration lease;
+    private final Sites pair;
+    private final Pair market;
+    private final SimSite first;
+    private final SimSite standby;
+    private final SiteStorm storm;
+    /** It knows only the first site's gateways. */
+    private final SiteClient loyal;
+
+    private final SiteClient roaming;
+    private long promotedAt = Long.MAX_VALUE;
+    private boolean refused;
+
+    private TwoSites(long seed, Run.@Nullable Trace trace) {
+        this.seed = seed;
+        world = new World(seed);
+        random = world.newRandom();
+        if (trace != null) {
+            world.traceTo(trace.lines());
+        }
+        Scenario scenario = Stream.generate(() -> Scenario.draw(random, 0))
+                .filter(drawn -> drawn.partitions() == 1)
+                .findFirst()
+                .orElseThrow();
+        Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, random);
+        // A cursor must outlast the storm, so that a client which fails has been failed by the promotion.
+        Tuning tuning = blueprint.spec().tuning().with(Setting.RESUME_GRACE_MS, 10 * PATIENCE.toMillis());
+        ClusterSpec live = new ClusterSpec(
+                blueprint.spec().id(), Blueprint.SECRET, blueprint.spec().processes(), tuning);
+        List<ProcessSpec> far = live.processes().stream()
+                .map(process -> process.movedTo(new Address("far-" + process.name(), 1), "far-" + process.name()))
+                .toList();
+        lease = Duration.ofMillis(random.nextInt(1000, 3000));
+        pair = Sites.FIRST.paired(PAIRING, "witness", lease.toMillis());
+        market = blueprint.listing().pairs().getFirst();
+        Disk witness = new SimDisk(world.newRandom());
+        first = new SimSite(world, blueprint, live, witness, mount -> new SiteSpec(_ -> mount, null));
+        standby = new SimSite(
+                world,
+                blueprint,
+                new ClusterSpec(live.id(), "another secret", far, tuning),
+                witness,
+                mount -> new SiteSpec(
+                        _ -> mount,
+                        new SiteSpec.Standby(
+                                1, PAIRING, live, blueprint.venue().placement().twins(), () -> mount)));
+        storm = new SiteStorm(world, first, standby, lease);
+        loyal = new SiteClient(world, market, first.gateways(), 0);
+        roaming = new SiteClient(world, market, bothSites(), 1);
+    }
+
+    public static Result forSeed(long seed, Run.@Nullable Trace trace) {
+        return new TwoSites(seed, trace).play();
+    }
+
+    private Result play() {
+        try {
+            Story story = Dice.pick(
+                    random,
+                    List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
+            world.note("run", story + ", with a lease of " + lease.toMillis() + " ms");
+            insist(
+                    first,
+                    Kind.PAIR,
+                    () -> isAt(Sites.Stage.ATTACHED) && !loyal.bids.isEmpty() && !roaming.bids.isEmpty());
+            await(
+                    "the standby to be ready",
+                    () -> standby.count(status -> status.obstacle().isEmpty()) == ClusterSpec.MEMBERS);
+            switch (story) {
+                case PLANNED -> handOver();
+                case FORCED -> seize();
+                case RIVALS -> detachAndSeize();
+                case OUTAGES -> loseOneAtATime();
+            }
+            return result(Result.Ending.CHECKED, "");
+        } catch (RuntimeException failure) {
+            return result(Result.Ending.FAILED, Result.explain(failure));
+        }
+    }
+
+    private void handOver() {
+        rage();
+        insist(standby, Kind.HAND_OVER, this::isPromoted);
+        reckon(false);
+    }
+
+    private void seize() {
+        rage();
+        storm.loseFirstSite();
+        runFor(Dice.millis(random, 1, (double) lease.toMillis()));
+        insist(standby, Kind.SEIZE, this::isPromoted);
+        runFor(lease.multipliedBy(2));
+        reckon(true);
+    }
+
+    private void detachAndSeize() {
+        rage();
+        storm.cutSites();
+        long seizeAt = world.nanos() + Dice.millis(random, 1, 3000).toNanos();
+        long detachAt = world.nanos() + Dice.millis(random, 1, 300).toNanos();
+        await("one of the operators to win", () -> {
+            if (world.nanos() >= detachAt) {
+                first.ask(new SiteRequest(Kind.DETACH, pair), _ -> {});
+            }
+            if (world.nanos() >= seizeAt) {
+                standby.ask(new SiteRequest(Kind.SEIZE, pair), why -> refused |= why.equals(SiteStatus.DETACHED));
+            }
+            return isPromoted() || (refused && SiteClient.isAfter(loyal.deposits, detachAt));
+        });
+        runFor(lease.multipliedBy(2));
+        reckon(isPromoted());
+    }
+
+    private void loseOneAtATime() {
+        storm.loseWitness(first);
+        storm.loseWitness(standby);
+        requireTrading("without the witness");
+        storm.heal();
+        runFor(lease);
+
+        storm.cutSites();
+        long cutAt = world.nanos();
+        requireTrading("without the standby");
+        if (SiteClient.isAfter(loyal.deposits, cutAt) || SiteClient.isAfter(loyal.freezes, cutAt)) {
+            throw new Failure("a deposit or a freeze was confirmed while the standby was away");
+        }
+        insist(first, Kind.DETACH, () -> SiteClient.isAfter(loyal.deposits, cutAt));
+        storm.heal();
+        await("the standby to be attached again", () -> isAt(Sites.Stage.ATTACHED));
+        insist(standby, Kind.HAND_OVER, this::isPromoted);
+        reckon(false);
+    }
+
+    private void requireTrading(String when) {
+        for (int leases = 0; leases < 3; leases++) {
+            long since = world.nanos();
+            runFor(lease);
+            if (first.count(status -> status.part() == SiteStatus.Part.LEADS) == 0) {
+                throw new Failure("the first site stopped " + when);
+            }
+            await("orders to be taken " + when, () -> SiteClient.isAfter(loyal.bids, since));
+        }
+    }
+
+    /** The storm goes on into the promotion. A cut that outlasts it could keep the standby from ever having two members. */
+    private void rage() {
+        storm.start();
+        runFor(Dice.millis(random, 100, 3000));
+        world.after(3 * lease.toNanos(), storm::stop);
+        world.after(PATIENCE.toNanos() / 2, storm::heal);
+    }
+
+    private void reckon(boolean forced) {
+        storm.stop();
+        storm.heal();
+        if (forced) {
+            await("the client of both sites to be told", () -> roaming.failure() != null);
+        } else {
+            long since = world.nanos();
+            await(
+                    "the client of both sites to go on",
+                    () -> roaming.failure() != null
+                            || (SiteClient.isAfter(roaming.bids, since)
+                                    && SiteClient.isAfter(roaming.deposits, since)));
+        }
+        ClientException failure = roaming.failure();
+        if (failure != null && !(forced && failure.code().equals(Words.of(Closure.HISTORY_ENDED)))) {
+            throw new Failure("the client of both sites failed", failure);
+        }
+        SiteClient late = new SiteClient(world, market, (isPromoted() ? standby : first).gateways(), 2);
+        Listing listing = answer(() -> late.client().venue()).listing();
+        if (listing.isHalted() != forced || (listing.history() != History.FIRST) != forced) {
+            throw new Failure("the venue is in history " + listing.history()
+                    + (listing.isHalted() ? ", and halted" : ", and open"));
+        }
+        var _ = answer(() -> late.client().operate(new SetHalted(false)));
+        await("the live site to trade", () -> !late.bids.isEmpty() && !late.deposits.isEmpty());
+        await(
+                "the live site to be whole",
+                () -> (isPromoted() ? standby : first).machines.stream().allMatch(Machine::isLive));
+        requireKept(late, List.of(loyal, roaming), forced);
+    }
+
+    private void requireKept(SiteClient reader, List<SiteClient> clients, boolean mayLackOrders) {
+        for (SiteClient client : clients) {
+            client.stop();
+            Set<Long> deposits = new TreeSet<>(client.deposits.keySet());
+            Set<Long> freezes = new TreeSet<>(client.freezes.keySet());
+            Set<Long> bids = new TreeSet<>(client.bids.keySet());
+            var _ = answer(() -> reader.client().listBalances(balance -> deposits.remove(balance.account())));
+            answer(() -> reader.client().venue()).frozen().forEach(freezes::remove);
+            var _ = answer(() -> reader.client().listOrders(order -> {
+                if (order.account() == client.bidder) {
+                    bids.remove(order.clientOrderId());
+                }
+            }));
+            if (!deposits.isEmpty() || !freezes.isEmpty() || (!mayLackOrders && !bids.isEmpty())) {
+                throw new Failure("the live site lacks what was confirmed: deposits " + deposits + ", freezes "
+                        + freezes + ", orders " + bids);
+            }
+        }
+    }
+
+    private List<Address> bothSites() {
+        return Stream.concat(first.gateways().stream(), standby.gateways().stream())
+                .toList();
+    }
+
+    private boolean isAt(Sites.Stage stage) {
+        return first.count(status ->
+                        status.part() == SiteStatus.Part.LEADS && status.sites().stage() == stage)
+                > 0;
+    }
+
+    private boolean isPromoted() {
+        return promotedAt != Long.MAX_VALUE;
+    }
+
+    private void insist(SimSite site, Kind kind, BooleanSupplier isDone) {
+        await(kind + " to be done", () -> {
+            if (!isDone.getAsBoolean()) {
+                site.ask(new SiteRequest(kind, pair), _ -> {});
+                runFor(GLANCE.multipliedBy(5));
+            }
+            return isDone.getAsBoolean();
+        });
+    }
+
+    private <T> T answer(Supplier<CompletableFuture<T>> question) {
+        long deadline = world.nanos() + PATIENCE.toNanos();
+        CompletableFuture<T> asked;
+        do {
+            asked = question.get();
+            await("an answer", asked::isDone);
+        } while (asked.isCompletedExceptionally() && world.nanos() < deadline);
+        return asked.join();
+    }
+
+    private void await(String goal, BooleanSupplier isReached) {
+        long deadline = world.nanos() + PATIENCE.toNanos();
+        do {
+            if (world.nanos() > deadline) {
+                throw new Failure("no progress: waited in vain for " + goal + first.describe() + standby.describe());
+            }
+            runFor(GLANCE);
+        } while (!isReached.getAsBoolean());
+    }
+
+    private void runFor(Duration time) {
+        for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
+            world.runFor(GLANCE);
+            if (!isPromoted() && standby.leads()) {
+                promotedAt = world.nanos();
+                world.note("run", "the promotion has returned");
+            }
+            if (loyal.isServedSince(promotedAt)) {
+                throw new Failure(
+                        "two live sites: the first confirmed a request that was sent after the standby began to lead");
+            }
+        }
+    }
+
+    private Result result(Result.Ending ending, String problem) {
+        return new Result(
+                seed,
+                ending,
+                problem,
+                Duration.ofNanos(world.nanos()),
+                loyal.accepted + roaming.accepted,
+                loyal.fills + roaming.fills,
+                Map.of(),
+                world.rarePaths(),
+                world.fingerprint());
+    }
+}

@@ -1,0 +1,24 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class TwoSitesTest {
+    private static final long RUNS = 60;
+
+    @Test
+    void onlyOneSiteIsEverLiveAndItHasAllThatWasConfirmed() {
+        List<String> failures = LongStream.range(0, RUNS)
+                .parallel()
+                .mapToObj(seed -> TwoSites.forSeed(seed, null))
+                .filter(Result::failed)
+                .map(result -> result.seed() + ": " + result.failure())
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+}

@@ -1,0 +1,147 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two sites of real processes, and their witness. */
+@Timeout(600)
+class StandbyTest {
+    @TempDir
+    Path files = Path.of("");
+
+    @Test
+    void aVenueMovesToItsStandbyAndBackWithNothingLost() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            first.trade(300);
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.trade(300);
+                assertThat(first.succeed("status")).contains("could be promoted");
+                assertThat(first.run("partition add").err()).contains("has one funds partition");
+                assertThat(first.run("standby promote").err()).contains("is not a standby's folder");
+                assertThat(init(first, files.resolve("third")).err()).contains("the venue has a standby");
+                String before = holdings(first);
+
+                assertThat(second.succeed("standby promote")).contains("nothing was lost");
+                assertThat(holdings(second)).isEqualTo(before);
+                assertThat(first.succeed("status"))
+                        .contains("has moved to its other site")
+                        .doesNotContain("leader");
+                assertThat(second.succeed("standby losses", "--old=" + first.folder.path())
+                                .lines())
+                        .hasSize(1);
+
+                try (TestCluster back = addStandby(second, first.folder.path())) {
+                    second.succeed("deposit", "--batch=between", "--file=" + money());
+                    String later = holdings(second);
+                    back.succeed("standby promote");
+                    back.succeed("down");
+                    back.succeed("up");
+                    assertThat(holdings(back)).isEqualTo(later);
+                    back.succeed("audit");
+                }
+            }
+        }
+    }
+
+    @Test
+    void aForcedPromotionKeepsTransfersAndListsTheOrdersThatItLost() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("send", "--file=" + orders("0,1,new,1,BTC-USD,buy,limit,gtc,100,1,"));
+                first.succeed("withdraw", "--batch=out", "--file=" + money());
+                String kept = holdings(first);
+                second.succeed("down");
+                first.succeed("send", "--file=" + orders("0,2,new,7,BTC-USD,sell,limit,gtc,100,1,"));
+                first.handle.processes().pause(first.folder.names());
+
+                second.succeed("up");
+                assertThat(second.run("standby promote").err()).contains("add --force");
+                assertThat(second.succeed("standby promote", "--force")).contains("new history");
+                first.handle.processes().resume(first.folder.names());
+                TestCluster.await(() -> first.succeed("status").contains("confirms nothing more"));
+
+                assertThat(holdings(second)).isEqualTo(kept);
+                assertThat(second.succeed("standby losses", "--old=" + first.folder.path())
+                                .lines()
+                                .skip(1))
+                        .satisfiesExactly(
+                                row -> assertThat(row).startsWith("request,").contains(",2,7,BTC-USD,"),
+                                row -> assertThat(row).startsWith("trade,").contains(",2,7,BTC-USD,1,100"));
+                assertThat(second.run("withdraw", "--batch=more", "--file=" + money())
+                                .err())
+                        .contains("venue_halted");
+                second.succeed("venue open");
+                second.succeed("withdraw", "--batch=out", "--file=" + money());
+                assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);
+                second.succeed("audit");
+            }
+        }
+    }
+
+    @Test
+    void aStandbyThatWasDetachedWhileAwayCannotBePromoted() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                second.succeed("down");
+                TestCluster.await(() -> first.succeed("status").contains("are not confirmed"));
+                first.succeed("standby detach");
+                first.succeed("withdraw", "--batch=out", "--file=" + money());
+                assertThat(first.succeed("operations")).contains("detach the standby");
+                first.succeed("down");
+
+                second.succeed("up");
+                assertThat(second.run("standby promote", "--force").err()).contains("it is detached");
+                first.succeed("up");
+                awaitReady(second);
+            }
+        }
+    }
+
+    private TestCluster addStandby(TestCluster live, Path out) {
+        init(live, out).output();
+        TestCluster standby = new TestCluster(ClusterFolder.open(out));
+        try {
+            standby.succeed("up");
+            awaitReady(standby);
+            return standby;
+        } catch (RuntimeException | AssertionError e) {
+            standby.close();
+            throw e;
+        }
+    }
+
+    private Invocation init(TestCluster live, Path out) {
+        return live.run("standby init", "--out=" + out, "--witness=" + files.resolve("witness"));
+    }
+
+    private static void awaitReady(TestCluster standby) {
+        TestCluster.await(() -> standby.succeed("standby status", "--json").contains("\"ready\":true"));
+    }
+
+    private static String holdings(TestCluster site) {
+        TestCluster.awaitSettled(site.folder.path());
+        return site.succeed("balances") + site.succeed("orders");
+    }
+
+    private Path money() throws IOException {
+        return Files.writeString(files.resolve("money.csv"), "account,asset,amount\n1,USD,1\n");
+    }
+
+    private Path orders(String row) throws IOException {
+        return Files.writeString(
+                files.resolve("order.csv"),
+                "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id\n"
+                        + row + "\n");
+    }
+}

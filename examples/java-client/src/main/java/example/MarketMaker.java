@@ -4,31 +4,39 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
-import kestrel.client.LocalBook;
+import kestrel.client.Event;
 import kestrel.client.MarketFeed;
 import kestrel.client.Report;
 import kestrel.platform.Address;
+import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
-import kestrel.protocol.Side;
-import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.market.Item;
-import kestrel.protocol.market.Level;
 import kestrel.protocol.market.Update;
 
-/** Quotes both sides of one pair around its last trade. The venue cancels the quotes if this program dies. */
+/** Quotes a ladder on one pair around its last trade. The venue pulls it if it is swept, or if this program dies. */
 public final class MarketMaker {
-    private static final long HALF_SPREAD_BPS = 10;
+    private static final long STEP_BPS = 10;
+    private static final int DEPTH = 5;
+    /** The protection trips once so many levels' worth has filled within a second. */
+    private static final int LEVELS_AT_RISK = 3;
+
+    private static final long SECOND_NANOS = 1_000_000_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final BlockingClient client;
     private final long account;
     private final int pair;
     private final long quantity;
-    private final LocalBook book;
-    /** The venue remembers ids, so a restart must not use an earlier run's. */
+    /** Set on the client's thread whenever the protection is not in force. */
+    private static final AtomicBoolean unprotected = new AtomicBoolean(true);
+    /** A quote's id must be above every earlier one's, also after a restart. */
     private long lastId = System.currentTimeMillis() * 1000;
 
     private MarketMaker(BlockingClient client, long account, int pair, long quantity) {
@@ -36,7 +44,6 @@ public final class MarketMaker {
         this.account = account;
         this.pair = pair;
         this.quantity = quantity;
-        book = new LocalBook(pair);
     }
 
     public static void main(String[] args) throws InterruptedException {
@@ -51,7 +58,7 @@ public final class MarketMaker {
         List<Address> gateways = Arrays.stream(args[4].split(",")).map(Address::parse).toList();
         List<URI> endpoints = Arrays.stream(args[5].split(",")).map(URI::create).toList();
         ClientOptions options = new ClientOptions(gateways, key, secret).accounts(Accounts.range(account, account));
-        try (BlockingClient client = BlockingClient.connect(options, PATIENCE, MarketMaker::print);
+        try (BlockingClient client = BlockingClient.connect(options, PATIENCE, MarketMaker::onReport);
                 MarketFeed feed = MarketFeed.open(options, endpoints, List.of(args[1]), PATIENCE)) {
             int pair = client.markets().pair(args[1]).id();
             client.cancelOnDisconnect(account, 1, Duration.ofSeconds(2));
@@ -67,44 +74,46 @@ public final class MarketMaker {
         while (true) {
             Item item = feed.poll(Duration.ofMillis(100));
             boolean traded = false;
-            if (item != null) {
-                book.apply(item);
-            }
             if (item instanceof Update update && !update.trades().isEmpty()) {
                 price = update.trades().getLast().price();
                 traded = true;
             }
-            // Quoting again each second makes up for quotes that were refused, or that the timer cancelled.
-            boolean stale = System.nanoTime() - quotedNanos > 1_000_000_000;
-            if (quoting && (traded || stale || !feed.isConnected())) {
-                client.send(new Request().massCancel(account, ++lastId, pair), 0);
+            // Quoting again each second makes up for quotes that were refused, or that the timer pulled.
+            boolean stale = System.nanoTime() - quotedNanos > SECOND_NANOS;
+            if (!feed.isConnected()) {
+                if (quoting) {
+                    client.send(new Request().quote(account, ++lastId, pair, Ladder.EMPTY), 0);
+                }
                 quoting = false;
-            }
-            if (!quoting && feed.isConnected()) {
-                quoteAround(price);
+            } else if (stale || !quoting || (traded && !unprotected.get())) {
+                if (unprotected.getAndSet(false)) {
+                    client.send(new Request().protect(account, ++lastId, pair, LEVELS_AT_RISK * quantity, 1000), 0);
+                }
+                client.send(new Request().quote(account, ++lastId, pair, ladderAround(price)), 0);
                 quotedNanos = System.nanoTime();
                 quoting = true;
             }
         }
     }
 
-    /** It stays behind the other side of the book, since a post-only order that would trade does not rest. */
-    private void quoteAround(long price) {
-        long half = Math.max(1, price * HALF_SPREAD_BPS / 10_000);
-        Level bid = book.bestBid();
-        Level ask = book.bestAsk();
-        quote(Side.BUY, ask == null ? price - half : Math.min(price - half, ask.price() - 1));
-        quote(Side.SELL, bid == null ? price + half : Math.max(price + half, bid.price() + 1));
+    /** A level that would trade is left out by the venue, and the others stand. */
+    private Ladder ladderAround(long price) {
+        long step = Math.max(1, price * STEP_BPS / 10_000);
+        Ladder.Builder levels = Ladder.builder();
+        for (int level = 1; level <= DEPTH && level * step < price; level++) {
+            levels.bid(price - level * step, quantity).ask(price + level * step, quantity);
+        }
+        return levels.build();
     }
 
-    private void quote(Side side, long price) {
-        client.send(new Request().limit(account, ++lastId, pair, side, TimeInForce.POST_ONLY, price, quantity), 0);
-    }
-
-    private static void print(Report report) {
-        switch (report.event) {
-            case FILL, REVERSAL, REJECTED, REFUSED -> System.out.println(report);
-            default -> {}
+    private static void onReport(Report report) {
+        boolean denied = report.event == Event.REFUSED || report.event == Event.REJECTED;
+        if (report.event == Event.PULLED || (denied && report.request.action == Action.PROTECT)) {
+            unprotected.set(true);
+        }
+        boolean failed = report.event == Event.DONE && !report.level && report.outcome != Outcome.APPLIED;
+        if (denied || failed || Set.of(Event.FILL, Event.REVERSAL, Event.PULLED).contains(report.event)) {
+            System.out.println(report);
         }
     }
 }

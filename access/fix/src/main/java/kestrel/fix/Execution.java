@@ -35,6 +35,8 @@ final class Execution {
 
     /** The bits of that byte from here up are one more than the ordinal of an ending's {@link Detail}, or zero. */
     private static final int DETAIL_SHIFT = 3;
+/** Its top bit is for {@link #level}. */
+private static final int LEVEL = 0x80;
 
     /** The Text of a fill that comes from the ledger. */
     static final String MISSED = "missed";
@@ -52,6 +54,8 @@ final class Execution {
     char status;
     long account;
     long orderId;
+/** Whether it is about a level of the quote that has this id. */
+boolean level;
     int pair;
     /** For the rejection of an order that has this one's ClOrdID, the report's first MsgSeqNum. */
     long pairSeq;
@@ -92,7 +96,7 @@ final class Execution {
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
         account = newAccount;
-        orderId = id;
+        orderId = id; level = false;
         pair = newPair;
         side = newSide;
         order = state;
@@ -193,7 +197,7 @@ final class Execution {
                 out.text(statusRequestId).varint(index).varint(count);
             default -> {}
         }
-        out.u8(flags & ~(WORKING | POSS_RESEND));
+        out.u8((flags & ~(WORKING | POSS_RESEND)) | (level ? LEVEL : 0));
     }
 
     void read(Decoder in, long madeMillis) {
@@ -228,7 +232,7 @@ final class Execution {
             }
             default -> {}
         }
-        flags = in.u8();
+        flags = in.u8(); level = (flags & LEVEL) != 0; flags &= ~LEVEL;
     }
 
     void render(Wire wire, Markets markets, long madeMillis) {
@@ -241,7 +245,7 @@ final class Execution {
         if (isPossResend()) {
             wire.put(FIX44Tags.PossResend, 'Y');
         }
-        wire.put(FIX44Tags.OrderID, orderId);
+        wire.put(FIX44Tags.OrderID, name(wire.text()));
         if (!order.label().isEmpty()) {
             wire.put(FIX44Tags.ClOrdID, order.label());
         } else if (!reason.equals(MISSED) && !reversal) {
@@ -330,9 +334,10 @@ final class Execution {
             case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
-            default -> text.put('D').number(orderId);
-        };
-    }
+            default -> name(text.put('D')); }; }
+
+/** A level's is like 41.B.9950, with its price in ticks. */
+private TextBuffer name(TextBuffer text) { text.number(orderId); return level ? text.ascii(side == Side.BUY ? ".B." : ".S.").number(order.price()) : text; }
 
     /** The field is required, and zero is FIX's custom for an average that is not known, as after a fill under an earlier release. */
     private TextBuffer averagePrice(TextBuffer text, Step tick) {

@@ -249,7 +249,7 @@ final class MessageStore {
     /** With those that it has left out since. */
     Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
-        inUse.addAll(sent.accounts());
+        inUse.addAll(sent.accounts()); inUse.addAll(quoted.accounts());
         return inUse;
     }
 
@@ -318,7 +318,7 @@ final class MessageStore {
         accounts = wanted;
         cursor = from;
         tableState = TableState.EXACT;
-        sent.removeAllOf(wanted);
+        sent.removeAllOf(wanted); quoted.assumeOwn();
         Arrays.setAll(reportsFrom, unreported::position);
         Arrays.fill(startedAt, NOWHERE);
         restate();

@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import kestrel.client.Event;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static kestrel.state.RecordTable.NONE;
@@ -92,7 +93,7 @@ final class OrderEntry {
                 store.tape,
                 venue::noteSenders,
                 this::send,
-                (ticket, held) -> onDenied(ticket, held.account, Reason.SHARD_RECOVERING));
+                (ticket, held) -> onUnsent(ticket, held, Reason.SHARD_RECOVERING));
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
     }
 
@@ -125,7 +126,7 @@ final class OrderEntry {
                 undecided.add(ticket);
             } else if (ticket.type.length() == 1 && "DFGq".contains(ticket.type)) {
                 onOrder(message, ticket);
-            } else {
+            } else if (ticket.isOfQuotes()) { onQuotes(message, ticket); } else {
                 rejects.business(ticket, BusinessRejectReasonValues.UnsupportedMessageType, "unsupported");
                 finish(ticket, true);
             }
@@ -146,7 +147,11 @@ final class OrderEntry {
             return;
         }
         context.wake();
-        switch (answer.event) {
+        if (ticket.quotes != null && answer.event != Event.UNKNOWN) {
+// A protect that is a copy has its first's answer.
+Reason denial = answer.fate != null ? answer.fate.reason() : answer.reason;
+onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), denial); return; }
+switch (answer.event) {
             case ACCEPTED -> {
                 ticket.accepted = true;
                 onDecided(ticket, answer.account, null);
@@ -219,7 +224,23 @@ final class OrderEntry {
         }
     }
 
-    private void readTarget(Fields message, Ticket ticket) {
+    private void onQuotes(Fields message, Ticket ticket) {
+ticket.clOrdId = message.text(FIX44Tags.QuoteID); ticket.id = Ids.numberOf(ticket.clOrdId); ticket.origin = store.originOf(ticket.seq); ticket.account = statusRequests.account(message);
+if (logon.isDropCopy() || !logon.accounts().contains(ticket.account)) { throw new Denied(Reason.FORBIDDEN); }
+else if (ticket.id <= 0) { throw new Denied(Reason.BAD_ID); }
+ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store.quoted, validUntil(message, ticket));
+if (ticket.quotes.placesLevels()) { offerOnceSafe(ticket); } else { offerParts(ticket, ticket.quotes); } }
+
+private void offerParts(Ticket ticket, QuoteEntry quotes) {
+undecided.add(ticket); quotes.noteIn(store.quoted); context.wake();
+finishIfAnswered(ticket, quotes);
+quotes.requests().forEach(part -> writeAhead.send(ticket, part)); }
+
+private void onPartAnswered(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial) { quotes.onAnswer(part, denial); finishIfAnswered(ticket, quotes); }
+
+private void finishIfAnswered(Ticket ticket, QuoteEntry quotes) { if (quotes.isAnswered()) { quotes.tell(store); finish(ticket, true); } }
+
+private void readTarget(Fields message, Ticket ticket) {
         if (!message.has(FIX44Tags.OrigClOrdID) && message.has(FIX44Tags.OrderID)) {
             ticket.target = message.number(FIX44Tags.OrderID, 1, Long.MAX_VALUE);
         } else {
@@ -284,7 +305,10 @@ final class OrderEntry {
         if (!ticket.possDup && !store.orders.isInUse(ticket.account, ticket.id)) {
             store.names.removeAllOf(ticket.account, ticket.id);
         }
-        if (!massCancels.threaten(ticket.account)) {
+        offerOnceSafe(ticket); }
+
+/** What can rest waits for the mass cancels that could take it, and for its timer. */
+private void offerOnceSafe(Ticket ticket) { if (!massCancels.threaten(ticket.account)) {
             armAndOffer(ticket);
         } else if (waitedInVain) {
             turnDown(ticket, Reason.OVERLOADED);
@@ -307,8 +331,7 @@ final class OrderEntry {
 
     private void armAndOffer(Ticket ticket) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
-            parked = null;
-            offer(ticket, request);
+            parked = null; offerParked(ticket);
             return;
         }
         park(ticket);
@@ -316,15 +339,16 @@ final class OrderEntry {
         cancelOnDisconnect.arm(ticket.account, denial -> {
             parked = null;
             arming = false;
-            if (denial == null) {
-                offer(ticket, request);
+            if (denial == null) { offerParked(ticket);
             } else {
                 turnDown(ticket, denial);
             }
         });
     }
 
-    private void replace(Fields message, Ticket ticket, RequestOptions options) {
+    private void offerParked(Ticket ticket) { if (ticket.quotes != null) { offerParts(ticket, ticket.quotes); } else { offer(ticket, request); } }
+
+private void replace(Fields message, Ticket ticket, RequestOptions options) {
         int row = store.orders.find(ticket.account, ticket.target);
         SentOrders.Sent sent = store.sent.isOnItsWay(ticket.account, ticket.target)
                 ? store.sent.get(ticket.account, ticket.target)
@@ -391,16 +415,16 @@ final class OrderEntry {
         if (next.action != Action.MASS_CANCEL
                 && !UnlistedPair.isCode(next.pair)
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
-            onDenied(ticket, next.account, Reason.SHARD_RECOVERING);
+            onUnsent(ticket, next, Reason.SHARD_RECOVERING);
         } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
-            onDenied(ticket, next.account, Reason.OVERLOADED);
-        }
-    }
+            onUnsent(ticket, next, Reason.OVERLOADED); } }
+
+private void onUnsent(Ticket ticket, Request unsent, Reason reason) {
+if (ticket.quotes != null) { onPartAnswered(ticket, ticket.quotes, unsent, reason); } else { onDenied(ticket, unsent.account, reason); } }
 
     /** What is said of a resent request must also be true of its first copy. */
     private void onDenied(Ticket ticket, long account, Reason reason) {
-        if (ticket.possDup) {
-            askFate(ticket, account, ticket.origin, first -> onResentDenied(ticket, account, reason, first));
+        if (ticket.possDup && ticket.quotes == null) { askFate(ticket, account, ticket.origin, first -> onResentDenied(ticket, account, reason, first));
         } else {
             onFirstDenied(ticket, account, reason);
         }

@@ -72,7 +72,7 @@ final class Rejects {
         String text = textOf(reason);
         if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             store.send(noOrder(ticket, ExecTypeValues.Rejected, orderReason(reason), text));
-        } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
+        } else if (ticket.isOfQuotes()) { store.send(QuoteReports.acknowledgement(ticket, reason)); } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
             PlainMessage report = massReport(ticket, '0').put(FIX44Tags.Text, text);
             store.send(reason == Reason.UNKNOWN_PAIR ? report.put(FIX44Tags.MassCancelRejectReason, '1') : report);
         } else {
@@ -274,7 +274,7 @@ final class Rejects {
         };
     }
 
-    private static String textOf(Reason reason) {
+    static String textOf(Reason reason) {
         return Words.of(reason) + (reason.retryable() ? " retry=Y" : "");
     }
 

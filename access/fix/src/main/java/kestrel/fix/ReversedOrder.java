@@ -14,7 +14,10 @@ import kestrel.protocol.OrderState;
 final class ReversedOrder {
     final Report reversal;
 
-    private OrderState state;
+    /** Known only from the session's report of the trade. */
+boolean isLevel;
+
+private OrderState state;
     /** Calculated says that an order is over, and not how. */
     private char endStatus = OrdStatusValues.Calculated;
 
@@ -65,7 +68,7 @@ final class ReversedOrder {
         }
         boolean isTrade = report.type == ExecTypeValues.Trade;
         boolean isTheFill = isTrade && report.tradeSeq == reversal.tradeSeq;
-        hasFill |= isTheFill;
+        hasFill |= isTheFill; isLevel |= isTheFill && report.level;
         // The trade's own request may have had earlier fills.
         boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled() >= state.filled();
         if (isTheFill || (isLater && !hasEnded && report.firstTrade != 0 && report.firstTrade <= reversal.tradeSeq)) {

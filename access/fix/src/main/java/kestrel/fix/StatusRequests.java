@@ -44,8 +44,10 @@ final class StatusRequests {
     private static final int MAX_TRIES = 3;
     private static final Duration DECISION_WAIT = Duration.ofSeconds(2);
 
-    /** {@code events} is by order id. */
-    private record Watch(long account, long sinceNanos, Map<Long, Report> events) {}
+    /** {@code events} is by order id, or by {@link Level}. */
+private record Watch(long account, long sinceNanos, Map<Object, Report> events) {}
+
+private record Level(int pair, Side side, long price, long quoteId) {}
 
     private final VenueSession venue;
     private final Logon logon;
@@ -124,9 +126,9 @@ final class StatusRequests {
             return;
         }
         watches.forEach((ticket, watch) -> {
-            if (watch.account == event.account && (ticket.target == 0 || ticket.target == event.clientOrderId)) {
+            if (watch.account == event.account && (ticket.target == 0 || (ticket.target == event.clientOrderId && !event.level))) {
                 Report latest = event.copy();
-                Report before = watch.events.put(event.clientOrderId, latest);
+                Report before = watch.events.put(event.level ? new Level(event.pair, requireNonNull(event.side), event.levelPrice, event.clientOrderId) : event.clientOrderId, latest);
                 if (latest.order == null && latest.outcome == Outcome.FILLED && before != null) {
                     latest.order = before.order;
                 }
@@ -271,10 +273,10 @@ final class StatusRequests {
     private List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
         List<OpenOrder> open = new ArrayList<>();
         for (OpenOrder row : listed.rows()) {
-            Report event = watch.events.get(row.clientOrderId());
+            Report event = watch.events.get(row.level() ? new Level(row.pair(), row.side(), row.price(), row.clientOrderId()) : row.clientOrderId());
             if (event == null || listed.cursor().covers(event.shard, event.position)) {
                 open.add(row);
-            } else if (event.event != Event.DONE) {
+            } else if (event.event != Event.DONE && row.level()) { open.add(new OpenOrder(row.account(), row.clientOrderId(), row.pair(), row.side(), QuoteReports.stateOf(event), 0, 0, true)); } else if (event.event != Event.DONE) {
                 OrderState state = notBefore(row.state(), event);
                 String label = event.request == null ? "" : event.request.options.label();
                 state = Executions.labelled(state, label.isEmpty() ? state.label() : label);
@@ -295,7 +297,7 @@ final class StatusRequests {
         for (int i = 0; i < open.size(); i++) {
             OpenOrder order = open.get(i);
             start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
-            execution.index = i + 1;
+            if (order.level()) { execution.level = true; execution.order = order.state(); } execution.index = i + 1;
             execution.count = open.size();
             store.send(execution);
         }

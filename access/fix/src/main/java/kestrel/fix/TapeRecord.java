@@ -34,7 +34,9 @@ enum TapeRecord {
     /** Release 0.5.0's note of an OrigClOrdID, which requests now carry. */
     TARGET_NAME,
     /** One of the {@link EarlierRejects}, or with only its key its end. */
-    NAMELESS_REJECT;
+    NAMELESS_REJECT,
+/** One of the {@link QuotedPairs}. */
+QUOTED_PAIR;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

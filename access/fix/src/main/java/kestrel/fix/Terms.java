@@ -32,12 +32,7 @@ final class Terms {
 
         @Override
         public Amount amount(TermsReader.Part part) {
-            Amount amount = new Amount();
-            if (!amount.parseSigned(message.value(tagOf(part)))) {
-                throw new InvalidField(tagOf(part), Fault.FORMAT);
-            }
-            return amount;
-        }
+            return amountOf(tagOf(part), message.value(tagOf(part))); }
 
         private static int tagOf(TermsReader.Part part) {
             return switch (part) {
@@ -91,7 +86,9 @@ final class Terms {
                 .with(OrderField.STATES_NO_EXPIRY, time == '1' ? 1 : 0);
     }
 
-    static Side side(Ticket ticket) {
+    static Amount amountOf(int tag, CharSequence value) { Amount amount = new Amount(); if (!amount.parseSigned(value)) { throw new InvalidField(tag, Fault.FORMAT); } return amount; }
+
+static Side side(Ticket ticket) {
         return ticket.side == '1' ? Side.BUY : Side.SELL;
     }
 

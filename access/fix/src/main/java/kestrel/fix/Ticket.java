@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request, until it is decided, with what its answer must echo. */
@@ -38,7 +39,7 @@ final class Ticket {
     long earlierOrder = NO_PROPOSAL;
 
     @Nullable
-    MassCancel mass;
+    MassCancel mass; @Nullable QuoteEntry quotes;
 
     /** For a new order that is on its way. */
     SentOrders.@Nullable Sent sent;
@@ -61,4 +62,6 @@ final class Ticket {
     boolean is(char messageType) {
         return type.length() == 1 && type.charAt(0) == messageType;
     }
+
+boolean isOfQuotes() { return is(FIX44MsgTypes.MassQuote) || is(FIX44MsgTypes.QuoteCancel); }
 }

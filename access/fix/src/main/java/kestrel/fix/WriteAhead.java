@@ -65,7 +65,7 @@ final class WriteAhead {
 
     /** Copies the request if it must wait. One that the tape has a record of waits to follow all that is on it now. */
     void send(Ticket ticket, Request request) {
-        boolean isRecorded = request.action == Action.NEW;
+        boolean isRecorded = request.action == Action.NEW || request.placesLevels();
         if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
             sender.accept(ticket, request);
             return;

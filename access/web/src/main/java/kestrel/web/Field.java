@@ -42,7 +42,7 @@ enum Field {
     PAIRS,
     REFERENCE,
     ASSET,
-    AMOUNT;
+    AMOUNT, BIDS, ASKS, WINDOW_MS;
 
     enum OrderType {
         LIMIT,
@@ -67,16 +67,13 @@ enum Field {
     }
 
     /** A set of fields, with a bit for each. */
-    static int mask(Field... fields) {
-        return Arrays.stream(fields).mapToInt(Field::bit).reduce(0, (one, other) -> one | other);
-    }
+    static long mask(Field... fields) { return Arrays.stream(fields).mapToLong(Field::bit).reduce(0, (one, other) -> one | other); }
 
-    static List<Field> in(int mask) {
+    static List<Field> in(long mask) {
         return ALL.stream().filter(field -> (mask & field.bit()) != 0).toList();
     }
 
-    int bit() {
-        return 1 << ordinal();
+    long bit() { return 1L << ordinal();
     }
 
     /** The words that it takes, in the order of their enum, or none if it is not a choice. */

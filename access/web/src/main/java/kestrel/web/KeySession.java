@@ -1,5 +1,7 @@
 package kestrel.web;
 
+import kestrel.client.Event;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ import kestrel.protocol.client.Accounts;
  * many accounts costs the gateway nothing for their other traffic.
  */
 final class KeySession implements ReportListener {
-    record Asked(Request request, RequestNote note, Exchange exchange) {}
+    record Asked(Request request, Exchange exchange, long heldBytes, Consumer<Report> onAnswer) {}
 
     /** No call is sent again once its request has been answered 504. */
     private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
@@ -78,22 +80,19 @@ final class KeySession implements ReportListener {
         if (exchange.isAnswered()) {
             return;
         }
-        if (holder.isEvicted()) {
-            exchange.fail(HttpError.noMemory());
-        } else if (!client.isReady()) {
-            early.add(asked);
-            count(exchange.heldBytes);
-        } else if (client.offer(asked.request, ++lastTag)) {
-            waiting.put(lastTag, asked);
-            count(exchange.heldBytes);
-        } else {
-            exchange.fail(HttpError.of(Reason.OVERLOADED, "too many of the key's requests are waiting"));
-        }
-    }
+        if (holder.isEvicted()) { exchange.fail(waiting.values().stream().anyMatch(other -> other.exchange.equals(exchange)) ? HttpError.unknown() : HttpError.noMemory()); }
+else if (!client.isReady()) { early.add(asked); count(asked.heldBytes); }
+else if (client.offer(asked.request, ++lastTag)) { waiting.put(lastTag, asked); count(asked.heldBytes); }
+else { refuse(asked); } }
+
+/** Too many of the key's requests are waiting. The exchange may have others, which are not refused. */
+private static void refuse(Asked asked) {
+Report refusal = new Report().start(Event.REFUSED, asked.request.account, asked.request.clientOrderId, asked.request.pair);
+refusal.reason = Reason.OVERLOADED; asked.onAnswer.accept(refusal); }
 
     /** Returns whether the session has stopped. */
     boolean check(long nowNanos) {
-        early.stream().filter(one -> one.exchange.isAnswered()).forEach(one -> count(-one.exchange.heldBytes));
+        early.stream().filter(one -> one.exchange.isAnswered()).forEach(one -> count(-one.heldBytes));
         early.removeIf(one -> one.exchange.isAnswered());
         if (nowNanos - usedNanos > Limits.IDLE_NANOS) {
             client.endSession();
@@ -106,15 +105,7 @@ final class KeySession implements ReportListener {
     public void onReport(Report answer) {
         Asked asked = waiting.remove(answer.tag);
         if (asked != null) {
-            Exchange exchange = asked.exchange;
-            count(-exchange.heldBytes);
-            exchange.attempt(() -> {
-                Json out = shift.json().object();
-                asked.note.write(answer, shift.markets(), out);
-                HttpError error = asked.note.errorOf(answer);
-                exchange.answer(
-                        error == null ? 200 : error.status(), (error == null ? out : out.error(error)).endObject());
-            });
+            count(-asked.heldBytes); asked.exchange.attempt(() -> asked.onAnswer.accept(answer));
         }
     }
 
@@ -139,7 +130,7 @@ final class KeySession implements ReportListener {
     private List<Asked> takeEarly() {
         List<Asked> taken = List.copyOf(early);
         early.clear();
-        taken.forEach(one -> count(-one.exchange.heldBytes));
+        taken.forEach(one -> count(-one.heldBytes));
         return taken;
     }
 

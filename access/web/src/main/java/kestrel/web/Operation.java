@@ -1,5 +1,8 @@
 package kestrel.web;
 
+import static kestrel.web.Field.WINDOW_MS;
+import static kestrel.web.Field.ASKS;
+import static kestrel.web.Field.BIDS;
 import static kestrel.web.Field.ACCOUNT;
 import static kestrel.web.Field.AMOUNT;
 import static kestrel.web.Field.ASSET;
@@ -46,7 +49,8 @@ enum Operation {
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, PRICE, QUANTITY),
             mask(LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
-    MASS_CANCEL(
+    QUOTE("POST", "/v1/quotes", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR), mask(BIDS, ASKS, VALID_UNTIL, RESENT, FIRST_SENT)),
+PROTECT("POST", "/v1/protects", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, QUANTITY), mask(WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)), MASS_CANCEL(
             "POST",
             "/v1/mass-cancels",
             mask(ACCOUNT, CLIENT_ORDER_ID),
@@ -76,10 +80,9 @@ enum Operation {
     final String method;
 
     final String path;
-    final int required;
-    final int optional;
+    final long required; final long optional;
 
-    Operation(String method, String path, int required, int optional) {
+    Operation(String method, String path, long required, long optional) {
         this.method = method;
         this.path = path;
         this.required = required;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The post-trade feed as a WebSocket. It reads a page only when the socket has room, so a slow reader costs nothing. */
 final class PostTradeStream implements WebSocket.Stream {
     static final String PATH = "/v1/post-trade";
-    static final int PARAMETERS = Field.mask(Field.SINCE, Field.CURSOR);
+    static final long PARAMETERS = Field.mask(Field.SINCE, Field.CURSOR);
 
     private static final long POLL_MILLIS = 100;
     private static final long QUIET_NANOS = 5_000_000_000L;

@@ -92,7 +92,7 @@ final class Reports {
             if (fate.state() != Fate.State.ACCEPTED) {
                 writeOrder(fate.order(), fate.pair(), markets, out);
             }
-        } else if (fate.action() != Action.MASS_CANCEL) {
+        } else if (fate.action() == Action.CANCEL || fate.action() == Action.REPLACE) {
             out.number("target_client_order_id", fate.target());
         }
     }
@@ -135,7 +135,7 @@ final class Reports {
     private static void writeAccepted(Report report, Markets markets, Json out) {
         Request request = Objects.requireNonNull(report.request);
         out.word("action", request.action);
-        if (!request.cancels()) {
+        if (request.isPriced()) {
             writeTerms(report.pair, report.price, report.quantity, markets, out);
         }
         if (request.action == Action.CANCEL || request.action == Action.REPLACE) {
@@ -143,10 +143,9 @@ final class Reports {
         }
         if (report.locked == 0) {
             out.text("locked", "0");
-        } else if (report.side != null) {
-            Pair pair = markets.pair(report.pair);
-            out.amount("locked", report.locked, markets.unitSize(pair.paidAsset(report.side)));
-        }
+        } else if (report.side != null || request.action == Action.QUOTE) { Pair pair = markets.pair(report.pair);
+out.amount("locked", report.locked, markets.unitSize(report.side == null ? pair.quote() : pair.paidAsset(report.side))); }
+if (report.lockedBase != 0) { out.amount("locked_base", report.lockedBase, markets.unitSize(markets.pair(report.pair).base())); }
         writeLabel(request.options.label(), out);
     }
 
@@ -175,8 +174,7 @@ final class Reports {
         }
         if (report.outcome != null) {
             out.word("reason", report.outcome);
-        } else {
-            writeTerms(report.pair, report.price, report.quantity, markets, out);
+        } else if (report.event != Event.PULLED) { writeTerms(report.pair, report.price, report.quantity, markets, out);
         }
         if (report.event == Event.FILL || report.event == Event.REVERSAL) {
             writeFill(
@@ -195,7 +193,7 @@ final class Reports {
                 out.amount("total", report.missed.total(), markets.lotSize(report.pair));
             }
         }
-        if (report.inUncross) {
+        if (report.level) { out.amount("level_price", report.levelPrice, markets.tickSize(report.pair)); } if (report.inUncross) {
             out.flag("uncross", true);
         }
         if (report.detail != null) {

@@ -1,5 +1,6 @@
 package kestrel.web;
 
+import kestrel.client.LadderReader;
 import java.util.List;
 import kestrel.client.ClientException;
 import kestrel.client.Markets;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a client's fields into a request. Each is marked {@code once}, so that sending it again is always safe. */
 final class Requests {
     private static final RequestOptions ONCE = RequestOptions.NONE.withOnce();
-    private static final int OPTIONS = Field.mask(Field.LABEL, Field.VALID_UNTIL, Field.EXPIRES_AT, Field.SELF_TRADE);
+    private static final long OPTIONS = Field.mask(Field.LABEL, Field.VALID_UNTIL, Field.EXPIRES_AT, Field.SELF_TRADE);
     private static final List<Side> SIDES = List.of(Side.values());
     private static final List<OrderType> TYPES = List.of(OrderType.values());
     private static final List<TimeInForce> TIFS = List.of(TimeInForce.values());
@@ -35,17 +36,19 @@ final class Requests {
             case NEW -> order(fields, account, id, pair, into);
             case CANCEL -> into.cancel(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID));
             case REPLACE -> into.replace(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID), 0, 0);
-            case MASS_CANCEL -> into.massCancel(account, id, pair);
+            case QUOTE -> ladder(fields, markets, pair).toQuote(account, id, into);
+case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS, 0, Long.MAX_VALUE, 0)); case MASS_CANCEL -> into.massCancel(account, id, pair);
             default -> throw new IllegalArgumentException(operation + " is not a request");
         }
         into.firstSentMicros = fields.micros(Field.FIRST_SENT);
         into.resent = fields.flag(Field.RESENT) || fields.has(Field.FIRST_SENT);
-        into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
+        into.with((fields.hasAny(OPTIONS) ? options(fields) : ONCE).withFields(into.options.fields()));
         try {
             new TermsReader().require(into, fields, markets);
             return null;
         } catch (ClientException e) {
-            into.quantity = 0;
+            // A protect may have a quantity of zero.
+into.quantity = operation == Operation.PROTECT ? -1 : 0;
             into.maxSpend = 0;
             return HttpError.of(e);
         }
@@ -58,7 +61,14 @@ final class Requests {
         into.limit(account, id, pair, side, tif, 0, 0).market = market;
     }
 
-    private static RequestOptions options(Fields fields) {
+    private static LadderReader ladder(Fields fields, Markets markets, int pair) {
+LadderReader ladder = new LadderReader(markets, pair);
+for (Side side : SIDES) { List<String> texts = fields.levels(side == Side.BUY ? Field.BIDS : Field.ASKS);
+for (int at = 0; at < texts.size(); at += 2) { String price = texts.get(at); String quantity = texts.get(at + 1);
+ladder.add(side, part -> Fields.amountOf(part == TermsReader.Part.PRICE ? price : quantity)); } }
+return ladder; }
+
+private static RequestOptions options(Fields fields) {
         String label = fields.text(Field.LABEL, "");
         if (!RequestOptions.isLabel(label)) {
             throw HttpError.malformed(

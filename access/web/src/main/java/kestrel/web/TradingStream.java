@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TradingStream implements WebSocket.Stream, ReportListener, StreamCalls.Owner {
     static final String PATH = "/v1/stream";
-    static final int PARAMETERS = Field.mask(Field.ACCOUNTS, Field.CURSOR, Field.SESSION);
+    static final long PARAMETERS = Field.mask(Field.ACCOUNTS, Field.CURSOR, Field.SESSION);
 
-    private static final int ENVELOPE = Field.mask(Field.OP, Field.ID);
+    private static final long ENVELOPE = Field.mask(Field.OP, Field.ID);
     /** Small, so that the client reads the start of a burst while the rest is written. */
     private static final int FULL_MESSAGE_BYTES = 16 * 1024;
 

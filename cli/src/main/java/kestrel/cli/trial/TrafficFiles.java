@@ -1,5 +1,11 @@
 package kestrel.cli.trial;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Ladder;
+import kestrel.client.Markets;
+import kestrel.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +28,7 @@ import kestrel.protocol.Words;
 
 /** Writes the bench's traffic as files for {@code deposit} and {@code send}. Balance reads are left out. */
 final class TrafficFiles {
-    private static final String ORDERS_HEADER = OrderFile.COLUMNS + ",max_spend";
+    private final String header; private final Markets markets;
 
     private final Listing listing;
     private final Settings settings;
@@ -31,7 +37,7 @@ final class TrafficFiles {
 
     TrafficFiles(Listing listing, Settings settings) {
         this.listing = listing;
-        this.settings = settings;
+        this.settings = settings; header = OrderFile.COLUMNS + ",max_spend" + (settings.workload == Workload.QUOTES ? ",bids,asks,window_ms" : ""); markets = new Markets(listing);
         population = new Population(listing, settings.accounts, listing.pairs().size());
         var plan = new TrafficPlan(settings.workload, settings.rate, settings.seed, settings.deepOrders);
         traffic = new Traffic(population, population.accounts(), plan);
@@ -45,13 +51,13 @@ final class TrafficFiles {
         }
         writeDeposits(folder.resolve("deposits.csv"));
         Message message = new Message();
-        try (CsvOutput out = CsvOutput.toFile(folder.resolve("resting.csv"), ORDERS_HEADER)) {
+        try (CsvOutput out = CsvOutput.toFile(folder.resolve("resting.csv"), header)) {
             Columns columns = new Columns(listing, out);
             while (traffic.nextDeepOrder(message.request)) {
                 writeOrder(0, message.request, out, columns);
             }
         }
-        try (CsvOutput out = CsvOutput.toFile(folder.resolve("orders.csv"), ORDERS_HEADER)) {
+        try (CsvOutput out = CsvOutput.toFile(folder.resolve("orders.csv"), header)) {
             Columns columns = new Columns(listing, out);
             for (long dueNanos; (dueNanos = traffic.dueNanos()) < time.toNanos(); ) {
                 traffic.next(message);
@@ -85,10 +91,15 @@ final class TrafficFiles {
         } else {
             out.empty(3);
         }
-        var _ = market || request.cancels() ? out.empty() : columns.price(pair.id(), request.price);
-        var _ = request.cancels() ? out.empty() : columns.quantity(pair.id(), request.quantity);
-        var _ = isNew ? out.empty() : out.number(request.target);
+        var _ = market || !request.isPriced() ? out.empty() : columns.price(pair.id(), request.price);
+        var _ = request.quantity == 0 ? out.empty() : columns.quantity(pair.id(), request.quantity);
+        var _ = request.target == 0 ? out.empty() : out.number(request.target);
         boolean capped = market && request.side == Side.BUY && request.maxSpend > 0;
-        (capped ? columns.amount(pair.quote(), request.maxSpend) : out.empty()).endRow();
-    }
+        var _ = capped ? columns.amount(pair.quote(), request.maxSpend) : out.empty();
+if (settings.workload == Workload.QUOTES) { out.text(levels(request, Side.BUY)).text(levels(request, Side.SELL));
+var _ = request.action == Action.PROTECT ? out.number(request.get(OrderField.WINDOW_MILLIS)) : out.empty(); }
+out.endRow(); }
+
+private String levels(Request quote, Side side) { Ladder ladder = Ladder.of(quote);
+return IntStream.range(0, ladder.count(side)).mapToObj(i -> markets.priceText(quote.pair, ladder.price(side, i)) + ":" + markets.quantityText(quote.pair, ladder.lots(side, i))).collect(Collectors.joining(" ")); }
 }

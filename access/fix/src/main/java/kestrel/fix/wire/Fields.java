@@ -15,10 +15,10 @@ public final class Fields {
     private static final int MAX_DIGITS = 19;
 
     /** By tag: one more than the index of its first field, and negative if it has others. */
-    private final byte[] places = new byte[INDEXED_TAGS];
+    private final short[] places = new short[INDEXED_TAGS];
 
-    private final int[] tags = new int[Wire.MAX_FIELDS];
-    private final Value[] values = new Value[Wire.MAX_FIELDS];
+    private final int[] tags = new int[Wire.MAX_QUOTE_FIELDS];
+    private final Value[] values = new Value[Wire.MAX_QUOTE_FIELDS];
     private byte[] lastTime = {};
     private long lastTimeMicros;
     private int count;
@@ -38,7 +38,7 @@ public final class Fields {
 
     Value add(int tag) {
         if (tag < INDEXED_TAGS) {
-            places[tag] = (byte) (places[tag] == 0 ? count + 1 : -Math.abs(places[tag]));
+            places[tag] = (short) (places[tag] == 0 ? count + 1 : -Math.abs(places[tag]));
         }
         tags[count] = tag;
         return values[count++];
@@ -55,15 +55,15 @@ public final class Fields {
     }
 
     /** From MsgType on, without CheckSum. */
-    int count() {
+    public int count() {
         return count;
     }
 
-    int tagAt(int index) {
+    public int tagAt(int index) {
         return tags[index];
     }
 
-    Value valueAt(int index) {
+    public Value valueAt(int index) {
         return values[index];
     }
 

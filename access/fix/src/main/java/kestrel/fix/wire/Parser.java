@@ -18,7 +18,7 @@ final class Parser {
 
     private final Fields fields = new Fields();
     private final Value digits = new Value();
-    private int messageStart;
+    private int messageStart; private int mostFields;
 
     /** Null if the message is garbled: its checksum is wrong, or its third field is not MsgType. */
     @Nullable
@@ -38,7 +38,7 @@ final class Parser {
             return null;
         }
         fields.clear();
-        messageStart = start;
+        messageStart = start; mostFields = Framer.isOfQuotes(bytes[at + 3], bytes[at + 4]) ? Wire.MAX_QUOTE_FIELDS : Wire.MAX_FIELDS;
         while (at < end) {
             at = readField(bytes, at, end) + 1;
         }
@@ -70,9 +70,9 @@ final class Parser {
         if (lengthTag != 0) {
             end = endOfData(bytes, equals + 1, limit, lengthTag, end);
         }
-        if (fields.count() == Wire.MAX_FIELDS || end - equals - 1 > Wire.MAX_VALUE_BYTES) {
+        if (fields.count() == mostFields || end - equals - 1 > Wire.MAX_VALUE_BYTES) {
             throw new Oversized(
-                    "a message has at most " + Wire.MAX_FIELDS + " fields, of at most " + Wire.MAX_VALUE_BYTES
+                    "a message has at most " + mostFields + " fields, of at most " + Wire.MAX_VALUE_BYTES
                             + " bytes",
                     bytes,
                     messageStart,

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** One thread's engine, shared by its connections: it parses one message at a time, and writes one at a time. */
 public final class Wire {
     public static final int MAX_FIELDS = 100;
+/** Of a MassQuote or a QuoteCancel. */
+public static final int MAX_QUOTE_FIELDS = 4096;
+
     public static final int MAX_VALUE_BYTES = 511;
 
     /** By tag, the delimiter that ends the field before, the tag and its equals sign, from the lowest byte up. */

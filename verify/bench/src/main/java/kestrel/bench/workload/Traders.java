@@ -51,14 +51,16 @@ final class Traders {
 
     void pickAny() {
         if (random.nextDouble() < makerChance) {
-            pair = makerPairs[random.nextInt(TABLE_SIZE)];
-            pickMaker();
+            pickQuoter();
         } else {
             pickRetail();
         }
     }
 
-    /** Keeps the pair. Returns false, and keeps the account too, if this sender has no market maker. */
+    /** A market maker and one of its pairs. Returns false if this sender has none. */
+boolean pickQuoter() { pair = makerPairs[random.nextInt(TABLE_SIZE)]; return pickMaker(); }
+
+/** Keeps the pair. Returns false, and keeps the account too, if this sender has no market maker. */
     boolean pickMaker() {
         if (makers.length > 0) {
             account = makers[random.nextInt(makers.length)];

@@ -1,5 +1,6 @@
 package kestrel.system.doors;
 
+import static kestrel.system.doors.QuickFix.expect;
 import static kestrel.system.doors.QuickFix.TRADING;
 import static kestrel.system.doors.QuickFix.field;
 import static kestrel.system.doors.TestVenue.PATIENCE;
@@ -332,35 +333,5 @@ class AuctionsTest {
         } while (!Jsons.has(message, wanted));
     }
 
-    /** The engine checks each message against its dictionary, and passes on none that fails. */
-    private SocketInitiator connect(Credential key, BlockingQueue<Message> heard) throws Exception {
-        SessionSettings settings = QuickFix.settings(venue.folder(), key, "");
-        ApplicationAdapter firm = new ApplicationAdapter() {
-            @Override
-            public void fromApp(Message message, SessionID session) {
-                if (session.equals(TRADING)) {
-                    heard.add(message);
-                }
-            }
-        };
-        SocketInitiator initiator = new SocketInitiator(
-                firm, new MemoryStoreFactory(), settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
-        initiator.start();
-        TestVenue.await(() -> Session.lookupSession(TRADING).isLoggedOn());
-        return initiator;
-    }
-
-    /** Passes over messages until one has these fields. */
-    private static Message expect(BlockingQueue<Message> heard, String fields) throws InterruptedException {
-        List<String[]> wanted = List.of(fields.split("\\|")).stream()
-                .map(each -> each.split("=", 2))
-                .toList();
-        while (true) {
-            Message message = heard.take();
-            if (wanted.stream()
-                    .allMatch(each -> field(message, Integer.parseInt(each[0])).equals(each[1]))) {
-                return message;
-            }
-        }
-    }
+    
 }

@@ -1,5 +1,12 @@
 package kestrel.system.doors;
 
+import quickfix.DefaultMessageFactory;
+import quickfix.SLF4JLogFactory;
+import quickfix.MemoryStoreFactory;
+import quickfix.SocketInitiator;
+import quickfix.ApplicationAdapter;
+import java.util.concurrent.BlockingQueue;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
@@ -74,4 +81,10 @@ final class QuickFix {
                 .or(() -> message.getOptionalString(tag))
                 .orElse("");
     }
+
+/** The engine checks each message against its dictionary, and passes on none that fails. */
+static SocketInitiator connect(ClusterFolder folder, Credential key, BlockingQueue<Message> heard) throws Exception { SessionSettings settings = settings(folder, key, ""); ApplicationAdapter firm = new ApplicationAdapter() { @Override public void fromApp(Message message, SessionID session) { if (session.equals(TRADING)) { heard.add(message); } } }; SocketInitiator initiator = new SocketInitiator( firm, new MemoryStoreFactory(), settings, new SLF4JLogFactory(settings), new DefaultMessageFactory()); initiator.start(); TestVenue.await(() -> Session.lookupSession(TRADING).isLoggedOn()); return initiator; }
+
+/** Passes over messages until one has these fields. */
+static Message expect(BlockingQueue<Message> heard, String fields) throws InterruptedException { List<String[]> wanted = List.of(fields.split("\\|")).stream() .map(each -> each.split("=", 2)) .toList(); while (true) { Message message = heard.take(); if (wanted.stream() .allMatch(each -> field(message, Integer.parseInt(each[0])).equals(each[1]))) { return message; } } }
 }

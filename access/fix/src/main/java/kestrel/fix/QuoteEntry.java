@@ -1,0 +1,103 @@
+package kestrel.fix;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.List;
+import kestrel.client.Markets;
+import kestrel.fix.QuoteMessage.Part;
+import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.InvalidField;
+import kestrel.fix.wire.InvalidField.Fault;
+import kestrel.fix.wire.Support;
+import kestrel.protocol.Action;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A MassQuote or a QuoteCancel on its way, which funds takes a pair at a time. It is answered once every part has been.
+ *
+ * <p>A quote's number keeps a second copy from acting, so it needs no receipt. A copy whose first never came has prices from before
+ * an outage, and the client may have cancelled everything since. So it fails as stale, and only pulls.
+ */
+final class QuoteEntry {
+    private final Ticket ticket;
+    private final List<Part> parts;
+    private final @Nullable Reason[] denials;
+    private int unanswered;
+
+    private QuoteEntry(Ticket ticket, List<Part> parts) {
+        this.ticket = ticket;
+        this.parts = parts;
+        denials = new Reason[parts.size()];
+        unanswered = parts.size();
+    }
+
+    /** @param protectUntil after when funds may have forgotten an earlier copy's protect, or zero */
+    static QuoteEntry read(Fields message, Ticket ticket, Markets markets, QuotedPairs quoted, long protectUntil) {
+        Support.check(message);
+        boolean cancels = ticket.is(FIX44MsgTypes.QuoteCancel);
+        QuoteMessage entries = new QuoteMessage(message, markets, cancels ? FIX44Tags.Symbol : FIX44Tags.QuoteEntryID);
+        boolean cancelsAll = cancels && message.choice(FIX44Tags.QuoteCancelType, "14") == '4';
+        if (cancelsAll == message.has(FIX44Tags.Symbol)) {
+            throw new InvalidField(FIX44Tags.Symbol, cancelsAll ? Fault.VALUE : Fault.MISSING);
+        } else if (cancelsAll) {
+            quoted.pairsOf(ticket.account).forEach(pair -> entries.name(markets.pair(pair).name()));
+        }
+        List<Part> parts = entries.parts(ticket);
+        for (Part part : parts) {
+            Request request = part.request();
+            if (request.action == Action.PROTECT) {
+                request.with(request.options.withOnce().withValidUntil(protectUntil));
+            } else if (ticket.possDup) {
+                Quotes.failIfPlacing(request, Reason.STALE);
+            }
+        }
+        return new QuoteEntry(ticket, parts);
+    }
+
+    List<Request> requests() {
+        return parts.stream().map(Part::request).toList();
+    }
+
+    boolean placesLevels() {
+        return parts.stream().anyMatch(part -> part.request().placesLevels());
+    }
+
+    /** Notes the pairs that it quotes. A quote for which the session has no room fails. */
+    void noteIn(QuotedPairs quoted) {
+        for (Part part : parts) {
+            Request quote = part.request();
+            if (quote.placesLevels() && !quoted.add(quote.account, quote.pair)) {
+                Quotes.fail(quote, Reason.TOO_MANY_ORDERS);
+            }
+        }
+    }
+
+    boolean isAnswered() {
+        return unanswered == 0;
+    }
+
+    void onAnswer(Request answered, @Nullable Reason denial) {
+        unanswered--;
+        for (int i = 0; denial != null && i < denials.length; i++) {
+            Request request = parts.get(i).request();
+            if (request.pair == answered.pair && request.action == answered.action) {
+                denials[i] = denial;
+            }
+        }
+    }
+
+    void tell(MessageStore store) {
+        int denied = 0;
+        for (int i = 0; i < denials.length; i++) {
+            Reason denial = denials[i];
+            if (denial != null) {
+                denied++;
+                store.send(QuoteReports.denial(ticket, parts.get(i), denial));
+            }
+        }
+        store.send(QuoteReports.acknowledgement(ticket, denied > 0 && denied == denials.length ? denials[denied - 1] : null));
+    }
+}

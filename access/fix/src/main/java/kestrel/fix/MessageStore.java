@@ -48,7 +48,7 @@ final class MessageStore {
     final OrderTable orders;
     final SentOrders sent;
     final PassingNames names;
-    final MassScopes scopes;
+    final MassScopes scopes; final QuotedPairs quoted;
     final EarlierRejects earlierRejects = new EarlierRejects();
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
@@ -99,7 +99,7 @@ final class MessageStore {
         this.tape = tape;
         sent = new SentOrders(tape);
         names = new PassingNames(tape, this::nextSeq);
-        scopes = new MassScopes(tape);
+        scopes = new MassScopes(tape); quoted = new QuotedPairs(tape);
         orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
@@ -150,7 +150,7 @@ final class MessageStore {
             attached.clear();
             sent.clear();
             names.clear();
-            ended.clear();
+            ended.clear(); quoted.clear();
             earlierRejects.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
@@ -483,7 +483,7 @@ final class MessageStore {
         orders.restate();
         sent.restate();
         names.restate();
-        scopes.restate();
+        scopes.restate(); quoted.restate();
         delivery.restate(tape);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
@@ -559,7 +559,7 @@ final class MessageStore {
         }
         sent.load(kind, in);
         names.load(kind, in);
-        scopes.load(kind, in);
+        scopes.load(kind, in); quoted.load(kind, in);
         earlierRejects.load(kind, in);
         orders.load(kind, in, loadedVersion);
     }

@@ -223,7 +223,7 @@ final class VenueSession implements ReportListener {
                 && isSettled()
                 && !logon.isDropCopy()
                 && store.tableState() == TableState.EXACT) {
-            store.setIdle(store.orders.orders() == 0);
+            store.setIdle(store.orders.orders() == 0 && !store.quoted.ownsAny());
         }
         if (client != null) {
             client.close();

@@ -146,7 +146,13 @@ class QuoteTest extends Story {
                 .containsExactly("repeated", "duplicate_id");
     }
 
-    @Test
+    @Test void aRetryWhoseFirstNeverCameActsOnlyIfItIsAPull() {
+Request quote = with(bid(2, 11, 1), RequestOptions.NONE.withOnce()); Request pull = with(quote(3, Ladder.builder()), RequestOptions.NONE.withOnce());
+quote.resent = true; pull.resent = true;
+
+assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "locked 0"); assertThat(openIds()).isEmpty(); }
+
+@Test
     void whatNoLibraryWouldSendIsRejected() {
         Request garbled = bid(1, 1, 1)
                 .with(RequestOptions.NONE.withFields(Fields.NONE.with(OrderField.LADDER, new byte[] {9, 1})));

@@ -119,7 +119,7 @@ class AuctionsTest {
         guard(pair, A_DAY);
         send(order(buyer, pair, Side.BUY, 1000), order(buyer, pair, Side.BUY, 500));
         BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
-        SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, seller), heard);
+        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, seller), heard);
         try {
             String sell = "35=D|1=" + seller + "|55=" + pair.name() + "|54=2|";
             QuickFix.send(TRADING, sell + "11=far|40=1|38=0.002");
@@ -150,7 +150,7 @@ class AuctionsTest {
         send(order(buyer, pair, Side.BUY, 1000), order(buyer, pair, Side.BUY, 500));
         send(order(seller, pair, Side.SELL, 500), order(seller, pair, Side.SELL, 500));
         BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
-        SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, seller), heard);
+        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, seller), heard);
         try {
             guard(pair, A_DAY - 1);
             Message news = expect(heard, "35=f|55=" + pair.name());
@@ -175,7 +175,7 @@ class AuctionsTest {
         List<String> added =
                 Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
         BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
-        SocketInitiator initiator = connect(venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
+        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
         try {
             QuickFix.send(TRADING, "35=x|320=all|559=4");
             List<String> listed = new ArrayList<>();

@@ -118,7 +118,7 @@ final class Window {
         for (; releasedUpTo >= 0 && releasedUpTo + 1 < next; releasedUpTo++) {
             Slot slot = ring[index(releasedUpTo + 1)];
             if (slot.state == State.CLOSED) {
-                slot.request.with(RequestOptions.NONE);
+                slot.request.setOptions(RequestOptions.NONE);
             } else if (slot.request.number == releasedUpTo + 1) {
                 return;
             }

@@ -42,7 +42,7 @@ case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS,
         }
         into.firstSentMicros = fields.micros(Field.FIRST_SENT);
         into.resent = fields.flag(Field.RESENT) || fields.has(Field.FIRST_SENT);
-        into.with((fields.hasAny(OPTIONS) ? options(fields) : ONCE).withFields(into.options.fields()));
+        into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
         try {
             new TermsReader().require(into, fields, markets);
             return null;

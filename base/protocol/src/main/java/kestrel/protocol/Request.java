@@ -117,8 +117,11 @@ public final class Request {
         return this;
     }
 
-    /** Call it after the method that sets the terms, which clears the options. */
-    public Request with(RequestOptions wanted) {
+    /** Call it after the method that sets the terms, which clears the options. A quote or protect keeps the terms that are among its fields. */
+public Request with(RequestOptions wanted) { return setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted); }
+
+/** Exactly these, fields included. */
+public Request setOptions(RequestOptions wanted) {
         // Storing a reference costs the collector's barrier, which plain requests are spared.
         if (!isSame(options, wanted)) {
             options = wanted;
@@ -130,7 +133,7 @@ public final class Request {
     public Request with(OrderField field, long value) {
         return value == get(field)
                 ? this
-                : with(options.withFields(options.fields().with(field, value)));
+                : setOptions(options.withFields(options.fields().with(field, value)));
     }
 
     /** Zero if the request lacks the field. */
@@ -210,7 +213,7 @@ public final class Request {
         resent = other.resent;
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
-        return with(other.options);
+        return setOptions(other.options);
     }
 
     @SuppressWarnings("ReferenceEquality") // Only ever a shortcut.
@@ -236,7 +239,7 @@ public final class Request {
         expiresByTimer = false;
         resent = false;
         firstSentMicros = 0;
-        with(RequestOptions.NONE);
+        setOptions(RequestOptions.NONE);
     }
 
     @Override

@@ -149,7 +149,7 @@ public final class RequestCodec {
         request.maxSpend = priced && request.market ? in.varint() : 0;
         request.locked = priced && accepted ? in.varint() : 0;
         if (pairAndFlags >>> Integer.SIZE == 0) {
-            request.with(RequestOptions.NONE);
+            request.setOptions(RequestOptions.NONE);
         } else {
             readUnusual(pairAndFlags >>> Integer.SIZE, in, request);
         }

@@ -51,8 +51,8 @@ class QuoteTest extends Story {
                 quote(10, Ladder.builder().bid(Long.MAX_VALUE, 1).bid(1, 1)),
                 quote(12, Ladder.builder().bid(5, 1).ask(5, 1)),
                 quote(14, tooMany),
-                with(bid(16, 1, 1), RequestOptions.NONE.withExpiry(5)),
-                with(bid(18, 1, 1), RequestOptions.NONE.withValidUntil(1)));
+                bid(16, 1, 1).with(RequestOptions.NONE.withExpiry(5)),
+                bid(18, 1, 1).with(RequestOptions.NONE.withValidUntil(1)));
         passMillis(100);
         List<String> causes = new ArrayList<>();
         for (Request quote : failing) {
@@ -140,14 +140,14 @@ class QuoteTest extends Story {
     @Test
     void aRepeatIsToldFromAnotherLadderUnderItsIdEvenIfItFailed() {
         RequestOptions once = RequestOptions.NONE.withOnce();
-        answers(with(bid(1, 10, 500), once));
+        answers(bid(1, 10, 500).with(once));
 
-        assertThat(answers(with(bid(1, 10, 500), once), with(bid(1, 10, 5), once)))
+        assertThat(answers(bid(1, 10, 500).with(once), bid(1, 10, 5).with(once)))
                 .containsExactly("repeated", "duplicate_id");
     }
 
     @Test void aRetryWhoseFirstNeverCameActsOnlyIfItIsAPull() {
-Request quote = with(bid(2, 11, 1), RequestOptions.NONE.withOnce()); Request pull = with(quote(3, Ladder.builder()), RequestOptions.NONE.withOnce());
+Request quote = bid(2, 11, 1).with(RequestOptions.NONE.withOnce()); Request pull = quote(3, Ladder.builder()).with(RequestOptions.NONE.withOnce());
 quote.resent = true; pull.resent = true;
 
 assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "locked 0"); assertThat(openIds()).isEmpty(); }
@@ -183,9 +183,7 @@ assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "no
         return new Request().quote(ANN, id, BTC_USD, levels.build());
     }
 
-    private static Request with(Request quote, RequestOptions options) {
-        return quote.with(options.withFields(quote.options.fields()));
-    }
+    
 
     /** Of the quotes so far. */
     private List<String> outcomes() {

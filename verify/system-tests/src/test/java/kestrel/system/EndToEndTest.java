@@ -52,17 +52,17 @@ class EndToEndTest {
                         0,1,new,3,X-USD,sell,limit,gtc,11,1000,
                         """))
                 .containsExactlyInAnyOrder(
-                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,,",
-                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,,",
-                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,,",
-                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,,");
+                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,,,,",
+                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,,,,",
+                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,,,,",
+                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,,,,");
         // The maker's fill belongs in this file's reports too, though its account is on another connection.
         assertThat(send("0,2,new,1,X-USD,buy,limit,ioc,11,4,\n", "--connections=2"))
                 .containsExactlyInAnyOrder(
-                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,,",
-                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0,",
-                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0,",
-                        "2,1,done,filled,X-USD,2,buy,,,,,,,,");
+                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,,,,",
+                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0,,,",
+                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0,,,",
+                        "2,1,done,filled,X-USD,2,buy,,,,,,,,,,");
         List<String> balances = balances();
         assertThat(balances).contains("1,X,96,90,6", "1,USD,42,42,0", "2,USD,958,958,0", "2,X,3.96,3.96,0");
         assertThat(balances).contains("0,X,0.04,0.04,0");
@@ -189,7 +189,24 @@ class EndToEndTest {
         assertThat(dir).doesNotExist();
     }
 
-    private Path upAndFund(String... options) throws IOException {
+    @Test void aLadderAndTheCountOfItsProtectionSurviveKillingEveryProcess() throws IOException {
+upAndFund();
+assertThat(sendUnder(OrderFile.COLUMNS + ",bids,asks,window_ms\n", """
+        0,1,protect,1,X-USD,,,,,3,,,,60000
+        0,1,quote,2,X-USD,,,,,,,,10.25:2,
+        0,1,quote,3,X-USD,,,,,,,,11:2 10.5:2 12:2,
+        """)).contains("1,2,done,off_tick,X-USD,2,,,,,,,,,,,", "1,3,accepted,,X-USD,,,,,,,,0,,,,6", "1,3,resting,,X-USD,3,sell,10.5,2,,,,,,,10.5,");
+send("0,2,new,1,X-USD,buy,limit,ioc,11,2,\n");
+
+killCluster(); succeed("up");
+
+assertThat(succeed("orders")).endsWith("quantity\n1,3,X-USD,sell,11,2\n1,3,X-USD,sell,12,2\n");
+assertThat(send("0,1,cancel,4,X-USD,,,,,,3\n0,2,new,2,X-USD,buy,limit,ioc,12,4,\n")).contains("1,0,pulled,,X-USD,7,,,,,,,,,protection,,", "1,3,done,cancelled,X-USD,7,sell,12,,,,,,,protection,12,");
+assertThat(succeed("history", "--account=1", "--order=3")).contains(",quote,,X-USD,3,3,sell,,12,2,", ",done,filled,X-USD,6,3,sell,,11,", ",done,cancelled,X-USD,7,3,sell,,12,");
+assertThat(balances()).contains("1,X,96,96,0");
+succeed("audit"); }
+
+private Path upAndFund(String... options) throws IOException {
         Path pairs = file("pair,base,quote,tick_size,lot_size,taker_fee_bps\nX-USD,X,USD,0.5,1,100\n");
         succeed("up", with(options, "--pairs=" + pairs, "--shards=3", "--set=funds_segment_bytes=1048576"));
         Path deposits = file("account,asset,amount\n1,X,100\n2,USD,1000\n");
@@ -198,9 +215,11 @@ class EndToEndTest {
     }
 
     /** The reports, without their times or any refusal by a cluster that has only just started. */
-    private List<String> send(String rows, String... options) throws IOException {
+    private List<String> send(String rows, String... options) throws IOException { return sendUnder(ORDERS, rows, options); }
+
+private List<String> sendUnder(String header, String rows, String... options) throws IOException {
         Path reports = scratch.resolve("reports.csv");
-        String json = succeed("send", with(options, "--file=" + file(ORDERS + rows), "--reports=" + reports, "--json"));
+        String json = succeed("send", with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json"));
         assertThat(JsonMapper.shared().readTree(json).get("sent").asLong())
                 .isEqualTo(rows.lines().count());
         return Files.readAllLines(reports).stream()

@@ -357,9 +357,11 @@ final class Reporter {
     }
 
     private void tellLevels(Event event, LevelList levels) {
-        for (levels.rewind(); levels.next(); ) { ofRequester(event, levels.quoteId).lastResult = false; unfinished = true;
-// The request's own next event needs the mark too.
-continued = report.continued;
+        for (levels.rewind(); levels.next(); ) {
+            ofRequester(event, levels.quoteId).lastResult = false;
+            unfinished = true;
+            // The request's own next event needs the mark too.
+            continued = report.continued;
             listener.onReport(describe(levels));
         }
     }

@@ -35,8 +35,8 @@ final class Execution {
 
     /** The bits of that byte from here up are one more than the ordinal of an ending's {@link Detail}, or zero. */
     private static final int DETAIL_SHIFT = 3;
-/** Its top bit is for {@link #level}. */
-private static final int LEVEL = 0x80;
+    /** Its top bit is for {@link #level}. */
+    private static final int LEVEL = 0x80;
 
     /** The Text of a fill that comes from the ledger. */
     static final String MISSED = "missed";
@@ -54,8 +54,9 @@ private static final int LEVEL = 0x80;
     char status;
     long account;
     long orderId;
-/** Whether it is about a level of the quote that has this id. */
-boolean level;
+    /** Whether it is about a level of the quote that has this id. */
+    boolean level;
+
     int pair;
     /** For the rejection of an order that has this one's ClOrdID, the report's first MsgSeqNum. */
     long pairSeq;
@@ -96,7 +97,8 @@ boolean level;
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
         account = newAccount;
-        orderId = id; level = false;
+        orderId = id;
+        level = false;
         pair = newPair;
         side = newSide;
         order = state;
@@ -232,7 +234,9 @@ boolean level;
             }
             default -> {}
         }
-        flags = in.u8(); level = (flags & LEVEL) != 0; flags &= ~LEVEL;
+        flags = in.u8();
+        level = (flags & LEVEL) != 0;
+        flags &= ~LEVEL;
     }
 
     void render(Wire wire, Markets markets, long madeMillis) {
@@ -334,10 +338,15 @@ boolean level;
             case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
-            default -> name(text.put('D')); }; }
+            default -> name(text.put('D'));
+        };
+    }
 
-/** A level's is like 41.B.9950, with its price in ticks. */
-private TextBuffer name(TextBuffer text) { text.number(orderId); return level ? text.ascii(side == Side.BUY ? ".B." : ".S.").number(order.price()) : text; }
+    /** A level's is like 41.B.9950, with its price in ticks. */
+    private TextBuffer name(TextBuffer text) {
+        text.number(orderId);
+        return level ? text.ascii(side == Side.BUY ? ".B." : ".S.").number(order.price()) : text;
+    }
 
     /** The field is required, and zero is FIX's custom for an average that is not known, as after a fill under an earlier release. */
     private TextBuffer averagePrice(TextBuffer text, Step tick) {

@@ -49,7 +49,8 @@ final class GapRepair {
                     "the logs no longer reach back to the last report; only the fills since then follow"));
         }
         store.setTableState(TableState.GAP);
-        orders.doubtTerms(); store.quoted.assumeOwn();
+        orders.doubtTerms();
+        store.quoted.assumeOwn();
         // A gap in each shard comes at once, and needs only one repair.
         if (attempt == null || attempt.listing) {
             start();
@@ -69,7 +70,9 @@ final class GapRepair {
         step(next, client.sync(), () -> {
             next.listing = true;
             CompletableFuture<Void> listed = client.listOrders(order -> {
-                if (logon.accounts().contains(order.account()) && !order.level() && next.listed.size() <= OrderTable.MAX_ORDERS) {
+                if (logon.accounts().contains(order.account())
+                        && !order.level()
+                        && next.listed.size() <= OrderTable.MAX_ORDERS) {
                     next.listed.put(new OrderTable.Id(order.account(), order.clientOrderId()), order);
                 }
             });

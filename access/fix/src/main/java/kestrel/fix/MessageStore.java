@@ -48,7 +48,8 @@ final class MessageStore {
     final OrderTable orders;
     final SentOrders sent;
     final PassingNames names;
-    final MassScopes scopes; final QuotedPairs quoted;
+    final MassScopes scopes;
+    final QuotedPairs quoted;
     final EarlierRejects earlierRejects = new EarlierRejects();
     final EndedOrders ended = new EndedOrders();
     final Delivery delivery = new Delivery();
@@ -99,7 +100,8 @@ final class MessageStore {
         this.tape = tape;
         sent = new SentOrders(tape);
         names = new PassingNames(tape, this::nextSeq);
-        scopes = new MassScopes(tape); quoted = new QuotedPairs(tape);
+        scopes = new MassScopes(tape);
+        quoted = new QuotedPairs(tape);
         orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
@@ -150,7 +152,8 @@ final class MessageStore {
             attached.clear();
             sent.clear();
             names.clear();
-            ended.clear(); quoted.clear();
+            ended.clear();
+            quoted.clear();
             earlierRejects.clear();
             delivery.restart();
             delivery.onSent(nextSeq - 1);
@@ -249,7 +252,8 @@ final class MessageStore {
     /** With those that it has left out since. */
     Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
-        inUse.addAll(sent.accounts()); inUse.addAll(quoted.accounts());
+        inUse.addAll(sent.accounts());
+        inUse.addAll(quoted.accounts());
         return inUse;
     }
 
@@ -318,7 +322,8 @@ final class MessageStore {
         accounts = wanted;
         cursor = from;
         tableState = TableState.EXACT;
-        sent.removeAllOf(wanted); quoted.assumeOwn();
+        sent.removeAllOf(wanted);
+        quoted.assumeOwn();
         Arrays.setAll(reportsFrom, unreported::position);
         Arrays.fill(startedAt, NOWHERE);
         restate();
@@ -483,7 +488,8 @@ final class MessageStore {
         orders.restate();
         sent.restate();
         names.restate();
-        scopes.restate(); quoted.restate();
+        scopes.restate();
+        quoted.restate();
         delivery.restate(tape);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
@@ -559,7 +565,8 @@ final class MessageStore {
         }
         sent.load(kind, in);
         names.load(kind, in);
-        scopes.load(kind, in); quoted.load(kind, in);
+        scopes.load(kind, in);
+        quoted.load(kind, in);
         earlierRejects.load(kind, in);
         orders.load(kind, in, loadedVersion);
     }

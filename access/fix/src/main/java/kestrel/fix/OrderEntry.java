@@ -1,6 +1,5 @@
 package kestrel.fix;
 
-import kestrel.client.Event;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static kestrel.state.RecordTable.NONE;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import kestrel.client.ClientException;
+import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.fix.wire.Fields;
@@ -126,7 +126,9 @@ final class OrderEntry {
                 undecided.add(ticket);
             } else if (ticket.type.length() == 1 && "DFGq".contains(ticket.type)) {
                 onOrder(message, ticket);
-            } else if (ticket.isOfQuotes()) { onQuotes(message, ticket); } else {
+            } else if (ticket.isOfQuotes()) {
+                onQuotes(message, ticket);
+            } else {
                 rejects.business(ticket, BusinessRejectReasonValues.UnsupportedMessageType, "unsupported");
                 finish(ticket, true);
             }
@@ -148,10 +150,12 @@ final class OrderEntry {
         }
         context.wake();
         if (ticket.quotes != null && answer.event != Event.UNKNOWN) {
-// A protect that is a copy has its first's answer.
-Reason denial = answer.fate != null ? answer.fate.reason() : answer.reason;
-onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), denial); return; }
-switch (answer.event) {
+            // A protect that is a copy has its first's answer.
+            Reason denial = answer.fate != null ? answer.fate.reason() : answer.reason;
+            onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), denial);
+            return;
+        }
+        switch (answer.event) {
             case ACCEPTED -> {
                 ticket.accepted = true;
                 onDecided(ticket, answer.account, null);
@@ -225,22 +229,44 @@ switch (answer.event) {
     }
 
     private void onQuotes(Fields message, Ticket ticket) {
-ticket.clOrdId = message.text(FIX44Tags.QuoteID); ticket.id = Ids.numberOf(ticket.clOrdId); ticket.origin = store.originOf(ticket.seq); ticket.account = statusRequests.account(message);
-if (logon.isDropCopy() || !logon.accounts().contains(ticket.account)) { throw new Denied(Reason.FORBIDDEN); }
-else if (ticket.id <= 0) { throw new Denied(Reason.BAD_ID); }
-ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store.quoted, validUntil(message, ticket));
-if (ticket.quotes.placesLevels()) { offerOnceSafe(ticket); } else { offerParts(ticket, ticket.quotes); } }
+        ticket.clOrdId = message.text(FIX44Tags.QuoteID);
+        ticket.id = Ids.numberOf(ticket.clOrdId);
+        ticket.origin = store.originOf(ticket.seq);
+        ticket.account = statusRequests.account(message);
+        if (logon.isDropCopy() || !logon.accounts().contains(ticket.account)) {
+            throw new Denied(Reason.FORBIDDEN);
+        } else if (ticket.id <= 0) {
+            throw new Denied(Reason.BAD_ID);
+        }
+        ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store.quoted, validUntil(message, ticket));
+        if (ticket.quotes.placesLevels()) {
+            offerOnceSafe(ticket);
+        } else {
+            offerParts(ticket, ticket.quotes);
+        }
+    }
 
-private void offerParts(Ticket ticket, QuoteEntry quotes) {
-undecided.add(ticket); quotes.noteIn(store.quoted); context.wake();
-finishIfAnswered(ticket, quotes);
-quotes.requests().forEach(part -> writeAhead.send(ticket, part)); }
+    private void offerParts(Ticket ticket, QuoteEntry quotes) {
+        undecided.add(ticket);
+        quotes.noteIn(store.quoted);
+        context.wake();
+        finishIfAnswered(ticket, quotes);
+        quotes.requests().forEach(part -> writeAhead.send(ticket, part));
+    }
 
-private void onPartAnswered(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial) { quotes.onAnswer(part, denial); finishIfAnswered(ticket, quotes); }
+    private void onPartAnswered(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial) {
+        quotes.onAnswer(part, denial);
+        finishIfAnswered(ticket, quotes);
+    }
 
-private void finishIfAnswered(Ticket ticket, QuoteEntry quotes) { if (quotes.isAnswered()) { quotes.tell(store); finish(ticket, true); } }
+    private void finishIfAnswered(Ticket ticket, QuoteEntry quotes) {
+        if (quotes.isAnswered()) {
+            quotes.tell(store);
+            finish(ticket, true);
+        }
+    }
 
-private void readTarget(Fields message, Ticket ticket) {
+    private void readTarget(Fields message, Ticket ticket) {
         if (!message.has(FIX44Tags.OrigClOrdID) && message.has(FIX44Tags.OrderID)) {
             ticket.target = message.number(FIX44Tags.OrderID, 1, Long.MAX_VALUE);
         } else {
@@ -305,10 +331,12 @@ private void readTarget(Fields message, Ticket ticket) {
         if (!ticket.possDup && !store.orders.isInUse(ticket.account, ticket.id)) {
             store.names.removeAllOf(ticket.account, ticket.id);
         }
-        offerOnceSafe(ticket); }
+        offerOnceSafe(ticket);
+    }
 
-/** What can rest waits for the mass cancels that could take it, and for its timer. */
-private void offerOnceSafe(Ticket ticket) { if (!massCancels.threaten(ticket.account)) {
+    /** What can rest waits for the mass cancels that could take it, and for its timer. */
+    private void offerOnceSafe(Ticket ticket) {
+        if (!massCancels.threaten(ticket.account)) {
             armAndOffer(ticket);
         } else if (waitedInVain) {
             turnDown(ticket, Reason.OVERLOADED);
@@ -331,7 +359,8 @@ private void offerOnceSafe(Ticket ticket) { if (!massCancels.threaten(ticket.acc
 
     private void armAndOffer(Ticket ticket) {
         if (!cancelOnDisconnect.isMissing(ticket.account)) {
-            parked = null; offerParked(ticket);
+            parked = null;
+            offerParked(ticket);
             return;
         }
         park(ticket);
@@ -339,16 +368,23 @@ private void offerOnceSafe(Ticket ticket) { if (!massCancels.threaten(ticket.acc
         cancelOnDisconnect.arm(ticket.account, denial -> {
             parked = null;
             arming = false;
-            if (denial == null) { offerParked(ticket);
+            if (denial == null) {
+                offerParked(ticket);
             } else {
                 turnDown(ticket, denial);
             }
         });
     }
 
-    private void offerParked(Ticket ticket) { if (ticket.quotes != null) { offerParts(ticket, ticket.quotes); } else { offer(ticket, request); } }
+    private void offerParked(Ticket ticket) {
+        if (ticket.quotes != null) {
+            offerParts(ticket, ticket.quotes);
+        } else {
+            offer(ticket, request);
+        }
+    }
 
-private void replace(Fields message, Ticket ticket, RequestOptions options) {
+    private void replace(Fields message, Ticket ticket, RequestOptions options) {
         int row = store.orders.find(ticket.account, ticket.target);
         SentOrders.Sent sent = store.sent.isOnItsWay(ticket.account, ticket.target)
                 ? store.sent.get(ticket.account, ticket.target)
@@ -417,14 +453,22 @@ private void replace(Fields message, Ticket ticket, RequestOptions options) {
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
             onUnsent(ticket, next, Reason.SHARD_RECOVERING);
         } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
-            onUnsent(ticket, next, Reason.OVERLOADED); } }
+            onUnsent(ticket, next, Reason.OVERLOADED);
+        }
+    }
 
-private void onUnsent(Ticket ticket, Request unsent, Reason reason) {
-if (ticket.quotes != null) { onPartAnswered(ticket, ticket.quotes, unsent, reason); } else { onDenied(ticket, unsent.account, reason); } }
+    private void onUnsent(Ticket ticket, Request unsent, Reason reason) {
+        if (ticket.quotes != null) {
+            onPartAnswered(ticket, ticket.quotes, unsent, reason);
+        } else {
+            onDenied(ticket, unsent.account, reason);
+        }
+    }
 
     /** What is said of a resent request must also be true of its first copy. */
     private void onDenied(Ticket ticket, long account, Reason reason) {
-        if (ticket.possDup && ticket.quotes == null) { askFate(ticket, account, ticket.origin, first -> onResentDenied(ticket, account, reason, first));
+        if (ticket.possDup && ticket.quotes == null) {
+            askFate(ticket, account, ticket.origin, first -> onResentDenied(ticket, account, reason, first));
         } else {
             onFirstDenied(ticket, account, reason);
         }

@@ -24,7 +24,7 @@ final class OrderListing {
     OrderListing(Client client, Predicate<OpenOrder> isFollowed) {
         this.client = client;
         // A level's reports need no row.
-this.isFollowed = isFollowed.and(order -> !order.level());
+        this.isFollowed = isFollowed.and(order -> !order.level());
     }
 
     /** With every event that has been told. It needs the accounts only if they are few, and else one more than a few. */

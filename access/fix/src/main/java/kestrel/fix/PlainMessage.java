@@ -25,9 +25,13 @@ final class PlainMessage {
     private final String type;
     private final Encoder fields = new Encoder();
 
-    PlainMessage(char type) { this(String.valueOf(type)); }
+    PlainMessage(char type) {
+        this(String.valueOf(type));
+    }
 
-PlainMessage(String type) { this.type = type; }
+    PlainMessage(String type) {
+        this.type = type;
+    }
 
     /** Leaves out an empty value, which FIX does not allow. */
     PlainMessage put(int tag, String value) {

@@ -43,7 +43,8 @@ final class QuoteEntry {
         if (cancelsAll == message.has(FIX44Tags.Symbol)) {
             throw new InvalidField(FIX44Tags.Symbol, cancelsAll ? Fault.VALUE : Fault.MISSING);
         } else if (cancelsAll) {
-            quoted.pairsOf(ticket.account).forEach(pair -> entries.name(markets.pair(pair).name()));
+            quoted.pairsOf(ticket.account)
+                    .forEach(pair -> entries.name(markets.pair(pair).name()));
         }
         List<Part> parts = entries.parts(ticket);
         for (Part part : parts) {
@@ -98,6 +99,7 @@ final class QuoteEntry {
                 store.send(QuoteReports.denial(ticket, parts.get(i), denial));
             }
         }
-        store.send(QuoteReports.acknowledgement(ticket, denied > 0 && denied == denials.length ? denials[denied - 1] : null));
+        store.send(QuoteReports.acknowledgement(
+                ticket, denied > 0 && denied == denials.length ? denials[denied - 1] : null));
     }
 }

@@ -52,7 +52,13 @@ final class QuoteMessage {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
             if (message.has(Kestrel.PROTECTION_QUANTITY) || message.has(Kestrel.PROTECTION_WINDOW)) {
                 long id = Ids.of(ticket.origin + "\1" + ticket.clOrdId + "\1" + symbol);
-                Request protect = new Request().protect(ticket.account, id, quote.pair, 0, message.number(Kestrel.PROTECTION_WINDOW, 0, Long.MAX_VALUE));
+                Request protect = new Request()
+                        .protect(
+                                ticket.account,
+                                id,
+                                quote.pair,
+                                0,
+                                message.number(Kestrel.PROTECTION_WINDOW, 0, Long.MAX_VALUE));
                 Reason fault = new TermsReader().read(protect, new Limit(message), markets);
                 if (fault == null) {
                     parts.add(new Part(symbol, protect));
@@ -67,13 +73,15 @@ final class QuoteMessage {
     }
 
     private void readEntry(int start, int end) {
-        LadderReader ladder = name(message.valueAt(require(FIX44Tags.Symbol, start, end)).toString());
+        LadderReader ladder =
+                name(message.valueAt(require(FIX44Tags.Symbol, start, end)).toString());
         readSide(ladder, Side.BUY, FIX44Tags.BidPx, FIX44Tags.BidSize, FIX44Tags.DefBidSize, start, end);
         readSide(ladder, Side.SELL, FIX44Tags.OfferPx, FIX44Tags.OfferSize, FIX44Tags.DefOfferSize, start, end);
     }
 
     /** By the standard, a size of zero withdraws its side. */
-    private void readSide(LadderReader ladder, Side side, int priceTag, int sizeTag, int defaultTag, int start, int end) {
+    private void readSide(
+            LadderReader ladder, Side side, int priceTag, int sizeTag, int defaultTag, int start, int end) {
         int sizeAt = find(sizeTag, start, end);
         if (sizeAt == ABSENT && find(priceTag, start, end) == ABSENT) {
             return;

@@ -59,7 +59,12 @@ final class QuoteReports {
     }
 
     static PlainMessage denial(Ticket ticket, QuoteMessage.Part part, Reason reason) {
-        return status(ticket.account, ticket.id, part.symbol(), REJECTED, textOf(ticket, reason) + " action=" + Words.of(part.request().action));
+        return status(
+                ticket.account,
+                ticket.id,
+                part.symbol(),
+                REJECTED,
+                textOf(ticket, reason) + " action=" + Words.of(part.request().action));
     }
 
     /** A level that has not traded has no state in its reports, and its end has no quantity either. */
@@ -90,7 +95,9 @@ final class QuoteReports {
         Outcome outcome = requireNonNull(done.outcome);
         boolean hasActed = outcome != Outcome.TOO_LATE && outcome != Outcome.PROTECTION_TRIPPED;
         if (isTold(done, isOwn)) {
-            long status = !hasActed ? REJECTED : outcome != Outcome.APPLIED ? REMOVED : request.isPull() ? CANCELLED : ACCEPTED;
+            long status = !hasActed
+                    ? REJECTED
+                    : outcome != Outcome.APPLIED ? REMOVED : request.isPull() ? CANCELLED : ACCEPTED;
             tell(done, request.clientOrderId, status, Words.of(outcome), locks(request));
         } else if (hasActed && isTold(done, store.quoted.isOwn(done.account, done.pair))) {
             tell(done, 0, REMOVED, "replaced", "");
@@ -110,7 +117,8 @@ final class QuoteReports {
 
     private void onLevel(Report event) {
         char type = event.outcome == null ? ExecTypeValues.Trade : ExecTypeValues.Canceled;
-        execution.start(type, event.account, event.clientOrderId, event.pair, requireNonNull(event.side), stateOf(event));
+        execution.start(
+                type, event.account, event.clientOrderId, event.pair, requireNonNull(event.side), stateOf(event));
         execution.setCause(event);
         execution.setTrade(event);
         execution.level = true;
@@ -130,12 +138,14 @@ final class QuoteReports {
     private String locks(Request quote) {
         Markets markets = context.markets();
         Pair pair = markets.pair(quote.pair);
-        return " locked=" + markets.amountText(pair.quote(), quote.locked) + " locked_base=" + markets.amountText(pair.base(), Quotes.locked(quote, Side.SELL));
+        return " locked=" + markets.amountText(pair.quote(), quote.locked) + " locked_base="
+                + markets.amountText(pair.base(), Quotes.locked(quote, Side.SELL));
     }
 
     private void tell(Report event, long quoteId, long status, String word, String more) {
         String symbol = context.markets().pair(event.pair).name();
-        store.send(status(event.account, quoteId, symbol, status, word + " pair_seq=" + event.pairSeq + more).putTime(FIX44Tags.TransactTime, event.timeMicros));
+        store.send(status(event.account, quoteId, symbol, status, word + " pair_seq=" + event.pairSeq + more)
+                .putTime(FIX44Tags.TransactTime, event.timeMicros));
     }
 
     private static PlainMessage status(long account, long quoteId, String symbol, long status, String text) {

@@ -13,7 +13,8 @@ final class QuotedPairs {
     private record Key(long account, int pair) {}
 
     private final Tape tape;
-    private final NavigableMap<Key, Boolean> isOwn = new TreeMap<>(Comparator.comparingLong(Key::account).thenComparingInt(Key::pair));
+    private final NavigableMap<Key, Boolean> isOwn =
+            new TreeMap<>(Comparator.comparingLong(Key::account).thenComparingInt(Key::pair));
 
     QuotedPairs(Tape tape) {
         this.tape = tape;
@@ -51,7 +52,9 @@ final class QuotedPairs {
     }
 
     List<Integer> pairsOf(long account) {
-        return isOwn.subMap(new Key(account, 0), new Key(account, Integer.MAX_VALUE)).keySet().stream().map(Key::pair).toList();
+        return isOwn.subMap(new Key(account, 0), new Key(account, Integer.MAX_VALUE)).keySet().stream()
+                .map(Key::pair)
+                .toList();
     }
 
     List<Long> accounts() {

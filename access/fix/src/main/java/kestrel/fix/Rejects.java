@@ -72,7 +72,9 @@ final class Rejects {
         String text = textOf(reason);
         if (ticket.is(FIX44MsgTypes.NewOrderSingle)) {
             store.send(noOrder(ticket, ExecTypeValues.Rejected, orderReason(reason), text));
-        } else if (ticket.isOfQuotes()) { store.send(QuoteReports.acknowledgement(ticket, reason)); } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
+        } else if (ticket.isOfQuotes()) {
+            store.send(QuoteReports.acknowledgement(ticket, reason));
+        } else if (ticket.is(FIX44MsgTypes.OrderMassCancelRequest)) {
             PlainMessage report = massReport(ticket, '0').put(FIX44Tags.Text, text);
             store.send(reason == Reason.UNKNOWN_PAIR ? report.put(FIX44Tags.MassCancelRejectReason, '1') : report);
         } else {

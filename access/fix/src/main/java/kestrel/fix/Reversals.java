@@ -158,7 +158,8 @@ final class Reversals {
                 reversal.pair,
                 requireNonNull(reversal.side),
                 state.label().isEmpty() ? Executions.labelled(state, Ids.textOf(reversal.clientOrderId)) : state);
-        execution.status = order.status(); execution.level = order.isLevel;
+        execution.status = order.status();
+        execution.level = order.isLevel;
         execution.reason = "reversed"
                 + (inquiry.mayBeAnother ? " order=unknown" : "")
                 + (dropCopy || order.hasFill() || inquiry.isOwn ? "" : " own=unknown");

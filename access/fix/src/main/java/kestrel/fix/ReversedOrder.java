@@ -15,9 +15,9 @@ final class ReversedOrder {
     final Report reversal;
 
     /** Known only from the session's report of the trade. */
-boolean isLevel;
+    boolean isLevel;
 
-private OrderState state;
+    private OrderState state;
     /** Calculated says that an order is over, and not how. */
     private char endStatus = OrdStatusValues.Calculated;
 
@@ -68,7 +68,8 @@ private OrderState state;
         }
         boolean isTrade = report.type == ExecTypeValues.Trade;
         boolean isTheFill = isTrade && report.tradeSeq == reversal.tradeSeq;
-        hasFill |= isTheFill; isLevel |= isTheFill && report.level;
+        hasFill |= isTheFill;
+        isLevel |= isTheFill && report.level;
         // The trade's own request may have had earlier fills.
         boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled() >= state.filled();
         if (isTheFill || (isLater && !hasEnded && report.firstTrade != 0 && report.firstTrade <= reversal.tradeSeq)) {

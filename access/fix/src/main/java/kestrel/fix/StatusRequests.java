@@ -45,9 +45,9 @@ final class StatusRequests {
     private static final Duration DECISION_WAIT = Duration.ofSeconds(2);
 
     /** {@code events} is by order id, or by {@link Level}. */
-private record Watch(long account, long sinceNanos, Map<Object, Report> events) {}
+    private record Watch(long account, long sinceNanos, Map<Object, Report> events) {}
 
-private record Level(int pair, Side side, long price, long quoteId) {}
+    private record Level(int pair, Side side, long price, long quoteId) {}
 
     private final VenueSession venue;
     private final Logon logon;
@@ -126,9 +126,15 @@ private record Level(int pair, Side side, long price, long quoteId) {}
             return;
         }
         watches.forEach((ticket, watch) -> {
-            if (watch.account == event.account && (ticket.target == 0 || (ticket.target == event.clientOrderId && !event.level))) {
+            if (watch.account == event.account
+                    && (ticket.target == 0 || (ticket.target == event.clientOrderId && !event.level))) {
                 Report latest = event.copy();
-                Report before = watch.events.put(event.level ? new Level(event.pair, requireNonNull(event.side), event.levelPrice, event.clientOrderId) : event.clientOrderId, latest);
+                Report before = watch.events.put(
+                        event.level
+                                ? new Level(
+                                        event.pair, requireNonNull(event.side), event.levelPrice, event.clientOrderId)
+                                : event.clientOrderId,
+                        latest);
                 if (latest.order == null && latest.outcome == Outcome.FILLED && before != null) {
                     latest.order = before.order;
                 }
@@ -273,10 +279,23 @@ private record Level(int pair, Side side, long price, long quoteId) {}
     private List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
         List<OpenOrder> open = new ArrayList<>();
         for (OpenOrder row : listed.rows()) {
-            Report event = watch.events.get(row.level() ? new Level(row.pair(), row.side(), row.price(), row.clientOrderId()) : row.clientOrderId());
+            Report event = watch.events.get(
+                    row.level()
+                            ? new Level(row.pair(), row.side(), row.price(), row.clientOrderId())
+                            : row.clientOrderId());
             if (event == null || listed.cursor().covers(event.shard, event.position)) {
                 open.add(row);
-            } else if (event.event != Event.DONE && row.level()) { open.add(new OpenOrder(row.account(), row.clientOrderId(), row.pair(), row.side(), QuoteReports.stateOf(event), 0, 0, true)); } else if (event.event != Event.DONE) {
+            } else if (event.event != Event.DONE && row.level()) {
+                open.add(new OpenOrder(
+                        row.account(),
+                        row.clientOrderId(),
+                        row.pair(),
+                        row.side(),
+                        QuoteReports.stateOf(event),
+                        0,
+                        0,
+                        true));
+            } else if (event.event != Event.DONE) {
                 OrderState state = notBefore(row.state(), event);
                 String label = event.request == null ? "" : event.request.options.label();
                 state = Executions.labelled(state, label.isEmpty() ? state.label() : label);
@@ -297,7 +316,11 @@ private record Level(int pair, Side side, long price, long quoteId) {}
         for (int i = 0; i < open.size(); i++) {
             OpenOrder order = open.get(i);
             start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
-            if (order.level()) { execution.level = true; execution.order = order.state(); } execution.index = i + 1;
+            if (order.level()) {
+                execution.level = true;
+                execution.order = order.state();
+            }
+            execution.index = i + 1;
             execution.count = open.size();
             store.send(execution);
         }

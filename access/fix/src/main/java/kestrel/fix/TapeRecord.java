@@ -35,8 +35,8 @@ enum TapeRecord {
     TARGET_NAME,
     /** One of the {@link EarlierRejects}, or with only its key its end. */
     NAMELESS_REJECT,
-/** One of the {@link QuotedPairs}. */
-QUOTED_PAIR;
+    /** One of the {@link QuotedPairs}. */
+    QUOTED_PAIR;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

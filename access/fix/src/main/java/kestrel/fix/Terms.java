@@ -32,7 +32,8 @@ final class Terms {
 
         @Override
         public Amount amount(TermsReader.Part part) {
-            return amountOf(tagOf(part), message.value(tagOf(part))); }
+            return amountOf(tagOf(part), message.value(tagOf(part)));
+        }
 
         private static int tagOf(TermsReader.Part part) {
             return switch (part) {
@@ -86,9 +87,15 @@ final class Terms {
                 .with(OrderField.STATES_NO_EXPIRY, time == '1' ? 1 : 0);
     }
 
-    static Amount amountOf(int tag, CharSequence value) { Amount amount = new Amount(); if (!amount.parseSigned(value)) { throw new InvalidField(tag, Fault.FORMAT); } return amount; }
+    static Amount amountOf(int tag, CharSequence value) {
+        Amount amount = new Amount();
+        if (!amount.parseSigned(value)) {
+            throw new InvalidField(tag, Fault.FORMAT);
+        }
+        return amount;
+    }
 
-static Side side(Ticket ticket) {
+    static Side side(Ticket ticket) {
         return ticket.side == '1' ? Side.BUY : Side.SELL;
     }
 

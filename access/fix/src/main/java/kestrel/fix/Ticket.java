@@ -39,7 +39,10 @@ final class Ticket {
     long earlierOrder = NO_PROPOSAL;
 
     @Nullable
-    MassCancel mass; @Nullable QuoteEntry quotes;
+    MassCancel mass;
+
+    @Nullable
+    QuoteEntry quotes;
 
     /** For a new order that is on its way. */
     SentOrders.@Nullable Sent sent;
@@ -63,5 +66,7 @@ final class Ticket {
         return type.length() == 1 && type.charAt(0) == messageType;
     }
 
-boolean isOfQuotes() { return is(FIX44MsgTypes.MassQuote) || is(FIX44MsgTypes.QuoteCancel); }
+    boolean isOfQuotes() {
+        return is(FIX44MsgTypes.MassQuote) || is(FIX44MsgTypes.QuoteCancel);
+    }
 }

@@ -48,7 +48,8 @@ final class VenueSession implements ReportListener {
     private final Logon logon;
     private final MessageStore store;
     private final Confirmations confirmations;
-    private final Executions executions; private final QuoteReports quoteReports;
+    private final Executions executions;
+    private final QuoteReports quoteReports;
     private final StatusRequests statusRequests;
     private final GapRepair repair;
     private final Reversals reversals;
@@ -81,7 +82,8 @@ final class VenueSession implements ReportListener {
         fenceQuestions = new FenceQuestions(store, confirmations);
         rejects = new Rejects(context, store, new Inquiries(this));
         executions = new Executions(store, rejects, reversals, logon.isDropCopy());
-        quoteReports = new QuoteReports(context, store, logon.isDropCopy()); statusRequests = new StatusRequests(this, logon, store, rejects, context);
+        quoteReports = new QuoteReports(context, store, logon.isDropCopy());
+        statusRequests = new StatusRequests(this, logon, store, rejects, context);
         securities = new SecurityRequests(this, store, rejects);
         repair = new GapRepair(this, context, logon, store);
         entry = new OrderEntry(this, context, logon, store, rejects, statusRequests, clock);
@@ -289,7 +291,13 @@ final class VenueSession implements ReportListener {
 
     private void onEvent(Report event) {
         noteSenders();
-        if (QuoteReports.takes(event)) { quoteReports.onEvent(event); } else { executions.onEvent(event); repair.onEvent(event); } statusRequests.onEvent(event);
+        if (QuoteReports.takes(event)) {
+            quoteReports.onEvent(event);
+        } else {
+            executions.onEvent(event);
+            repair.onEvent(event);
+        }
+        statusRequests.onEvent(event);
     }
 
     /**

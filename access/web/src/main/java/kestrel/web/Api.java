@@ -1,9 +1,9 @@
 package kestrel.web;
 
-import kestrel.client.Report;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.client.ClientException;
+import kestrel.client.Report;
 import kestrel.protocol.Request;
 
 /** The routes of the trading API. */
@@ -17,7 +17,8 @@ final class Api {
                 routes.add(new Route(operation.method, operation.path, false, exchange -> serve(operation, exchange)));
             }
         }
-        routes.add(new Route("POST", MassQuote.PATH, false, MassQuote::serve)); routes.add(Route.get(TradingStream.PATH, TradingStream::open));
+        routes.add(new Route("POST", MassQuote.PATH, false, MassQuote::serve));
+        routes.add(Route.get(TradingStream.PATH, TradingStream::open));
         routes.add(Route.get(MarketStream.PATH, MarketStream::open));
         routes.add(Route.get(PostTradeStream.PATH, PostTradeStream::open));
         routes.add(Route.open("/openapi.json", exchange -> exchange.answer(200, "application/json", OpenApi.DOCUMENT)));
@@ -65,17 +66,23 @@ final class Api {
             Request request = new Request();
             HttpError badTerms = Requests.read(operation, fields, shift.markets(), request);
             RequestNote note = new RequestNote(fields.pairName(), badTerms);
-shift.session(exchange.login(), request.cancels()).send(new KeySession.Asked(request, exchange, exchange.heldBytes, answer -> answer(answer, note, exchange)));
+            shift.session(exchange.login(), request.cancels())
+                    .send(new KeySession.Asked(
+                            request, exchange, exchange.heldBytes, answer -> answer(answer, note, exchange)));
         } catch (HttpError | ClientException e) {
             turnDown(fields, HttpError.of(e), exchange);
         }
     }
 
     private static void answer(Report answer, RequestNote note, Exchange exchange) {
-Shift shift = exchange.connection.shift; Json out = shift.json().object(); note.write(answer, shift.markets(), out); HttpError error = note.errorOf(answer);
-exchange.answer(error == null ? 200 : error.status(), (error == null ? out : out.error(error)).endObject()); }
+        Shift shift = exchange.connection.shift;
+        Json out = shift.json().object();
+        note.write(answer, shift.markets(), out);
+        HttpError error = note.errorOf(answer);
+        exchange.answer(error == null ? 200 : error.status(), (error == null ? out : out.error(error)).endObject());
+    }
 
-private static void turnDown(Fields fields, HttpError error, Exchange exchange) {
+    private static void turnDown(Fields fields, HttpError error, Exchange exchange) {
         Json out = exchange.connection.shift.json().object();
         if (error.isRejection()) {
             Reports.writeRejected(fields, error, out);

@@ -107,7 +107,8 @@ final class Calls {
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
             case TRADES -> shift.prices.trades(pair);
-            case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL -> throw new IllegalArgumentException(operation + " is a request");
+            case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL ->
+                throw new IllegalArgumentException(operation + " is a request");
         };
     }
 
@@ -156,7 +157,10 @@ final class Calls {
                 out.text("pair", markets.pair(order.pair()).name()).word("side", order.side());
                 Reports.writeOrder(order.state(), order.pair(), markets, out);
                 out.amount("quantity", order.quantity(), markets.lotSize(order.pair()));
-                if (order.level()) { out.amount("level_price", order.price(), markets.tickSize(order.pair())); } if (order.expiresAt() != 0) {
+                if (order.level()) {
+                    out.amount("level_price", order.price(), markets.tickSize(order.pair()));
+                }
+                if (order.expiresAt() != 0) {
                     out.number("expires_at", order.expiresAt());
                 }
                 out.endObject();

@@ -42,7 +42,10 @@ enum Field {
     PAIRS,
     REFERENCE,
     ASSET,
-    AMOUNT, BIDS, ASKS, WINDOW_MS;
+    AMOUNT,
+    BIDS,
+    ASKS,
+    WINDOW_MS;
 
     enum OrderType {
         LIMIT,
@@ -67,13 +70,16 @@ enum Field {
     }
 
     /** A set of fields, with a bit for each. */
-    static long mask(Field... fields) { return Arrays.stream(fields).mapToLong(Field::bit).reduce(0, (one, other) -> one | other); }
+    static long mask(Field... fields) {
+        return Arrays.stream(fields).mapToLong(Field::bit).reduce(0, (one, other) -> one | other);
+    }
 
     static List<Field> in(long mask) {
         return ALL.stream().filter(field -> (mask & field.bit()) != 0).toList();
     }
 
-    long bit() { return 1L << ordinal();
+    long bit() {
+        return 1L << ordinal();
     }
 
     /** The words that it takes, in the order of their enum, or none if it is not a choice. */

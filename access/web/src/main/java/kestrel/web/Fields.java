@@ -38,9 +38,11 @@ final class Fields implements TermsReader.Stated {
     /** What is wrong with one operation of a stream. It fails in its turn, so that the error names it and spares the others. */
     private @Nullable String fault;
 
-    private long present; private long unquoted;
-// A price and a quantity, by turns.
-private List<String> bids = List.of(); private List<String> asks = List.of();
+    private long present;
+    private long unquoted;
+    // A price and a quantity, by turns.
+    private List<String> bids = List.of();
+    private List<String> asks = List.of();
     private int heldBytes = EMPTY_BYTES;
 
     static Fields ofQuery(Map<String, List<String>> parameters) {
@@ -109,12 +111,17 @@ private List<String> bids = List.of(); private List<String> asks = List.of();
 
     @Override
     public Amount amount(TermsReader.Part part) {
-        return amountOf(text(fieldOf(part))); }
+        return amountOf(text(fieldOf(part)));
+    }
 
-/** Of {@code bids} or {@code asks}: a price and a quantity, by turns. */
-List<String> levels(Field field) { return field == Field.BIDS ? bids : asks; }
+    /** Of {@code bids} or {@code asks}: a price and a quantity, by turns. */
+    List<String> levels(Field field) {
+        return field == Field.BIDS ? bids : asks;
+    }
 
-static Amount amountOf(String text) { Amount amount = new Amount(); if (!amount.parseSigned(text)) {
+    static Amount amountOf(String text) {
+        Amount amount = new Amount();
+        if (!amount.parseSigned(text)) {
             throw HttpError.malformed("an amount must be a plain decimal string, like \"64000.5\"");
         }
         return amount;
@@ -263,8 +270,11 @@ static Amount amountOf(String text) { Amount amount = new Amount(); if (!amount.
 
     private void take(String name, JsonToken token, JsonParser parser) {
         Field field = known(name);
-        if (field == Field.BIDS && token != JsonToken.VALUE_NULL) { bids = readLevels(field, parser); }
-else if (field == Field.ASKS && token != JsonToken.VALUE_NULL) { asks = readLevels(field, parser); } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+        if (field == Field.BIDS && token != JsonToken.VALUE_NULL) {
+            bids = readLevels(field, parser);
+        } else if (field == Field.ASKS && token != JsonToken.VALUE_NULL) {
+            asks = readLevels(field, parser);
+        } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
             put(field, parser.getString());
             unquoted |= token.isNumeric() ? field.bit() : 0;
         } else if (token.isBoolean() && field == Field.RESENT) {
@@ -275,24 +285,39 @@ else if (field == Field.ASKS && token != JsonToken.VALUE_NULL) { asks = readLeve
     }
 
     /** It takes the whole value even if that is malformed, so that a stream's next operation can be read. */
-private List<String> readLevels(Field field, JsonParser parser) {
-List<String> texts = new ArrayList<>();
-boolean isList = parser.currentToken() == JsonToken.START_ARRAY;
-boolean isSound = isList;
-while (isList && parser.nextToken() != JsonToken.END_ARRAY) { isSound &= readLevel(parser, texts); }
-if (!isSound) { throw HttpError.malformed(field.word + " must be a list of prices and quantities, like [[\"99.5\", \"2\"]]"); }
-put(field, "");
-return texts; }
+    private List<String> readLevels(Field field, JsonParser parser) {
+        List<String> texts = new ArrayList<>();
+        boolean isList = parser.currentToken() == JsonToken.START_ARRAY;
+        boolean isSound = isList;
+        while (isList && parser.nextToken() != JsonToken.END_ARRAY) {
+            isSound &= readLevel(parser, texts);
+        }
+        if (!isSound) {
+            throw HttpError.malformed(
+                    field.word + " must be a list of prices and quantities, like [[\"99.5\", \"2\"]]");
+        }
+        put(field, "");
+        return texts;
+    }
 
-private boolean readLevel(JsonParser parser, List<String> texts) {
-if (parser.currentToken() != JsonToken.START_ARRAY) { parser.skipChildren(); return false; }
-int before = texts.size(); int count = 0;
-for (; parser.nextToken() != JsonToken.END_ARRAY; count++) {
-if (parser.currentToken() == JsonToken.VALUE_STRING) { texts.add(parser.getString()); heldBytes += STRING_BYTES + Character.BYTES * texts.getLast().length(); }
-parser.skipChildren(); }
-return count == 2 && texts.size() == before + 2; }
+    private boolean readLevel(JsonParser parser, List<String> texts) {
+        if (parser.currentToken() != JsonToken.START_ARRAY) {
+            parser.skipChildren();
+            return false;
+        }
+        int before = texts.size();
+        int count = 0;
+        for (; parser.nextToken() != JsonToken.END_ARRAY; count++) {
+            if (parser.currentToken() == JsonToken.VALUE_STRING) {
+                texts.add(parser.getString());
+                heldBytes += STRING_BYTES + Character.BYTES * texts.getLast().length();
+            }
+            parser.skipChildren();
+        }
+        return count == 2 && texts.size() == before + 2;
+    }
 
-private static Field known(String name) {
+    private static Field known(String name) {
         Field field = Field.named(name);
         if (field == null) {
             throw HttpError.malformed("unknown field " + name);

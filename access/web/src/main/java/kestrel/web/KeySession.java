@@ -1,14 +1,14 @@
 package kestrel.web;
 
-import kestrel.client.Event;
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
+import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.doors.Login;
@@ -80,15 +80,29 @@ final class KeySession implements ReportListener {
         if (exchange.isAnswered()) {
             return;
         }
-        if (holder.isEvicted()) { exchange.fail(waiting.values().stream().anyMatch(other -> other.exchange.equals(exchange)) ? HttpError.unknown() : HttpError.noMemory()); }
-else if (!client.isReady()) { early.add(asked); count(asked.heldBytes); }
-else if (client.offer(asked.request, ++lastTag)) { waiting.put(lastTag, asked); count(asked.heldBytes); }
-else { refuse(asked); } }
+        if (holder.isEvicted()) {
+            exchange.fail(
+                    waiting.values().stream().anyMatch(other -> other.exchange.equals(exchange))
+                            ? HttpError.unknown()
+                            : HttpError.noMemory());
+        } else if (!client.isReady()) {
+            early.add(asked);
+            count(asked.heldBytes);
+        } else if (client.offer(asked.request, ++lastTag)) {
+            waiting.put(lastTag, asked);
+            count(asked.heldBytes);
+        } else {
+            refuse(asked);
+        }
+    }
 
-/** Too many of the key's requests are waiting. The exchange may have others, which are not refused. */
-private static void refuse(Asked asked) {
-Report refusal = new Report().start(Event.REFUSED, asked.request.account, asked.request.clientOrderId, asked.request.pair);
-refusal.reason = Reason.OVERLOADED; asked.onAnswer.accept(refusal); }
+    /** Too many of the key's requests are waiting. The exchange may have others, which are not refused. */
+    private static void refuse(Asked asked) {
+        Report refusal = new Report()
+                .start(Event.REFUSED, asked.request.account, asked.request.clientOrderId, asked.request.pair);
+        refusal.reason = Reason.OVERLOADED;
+        asked.onAnswer.accept(refusal);
+    }
 
     /** Returns whether the session has stopped. */
     boolean check(long nowNanos) {
@@ -105,7 +119,8 @@ refusal.reason = Reason.OVERLOADED; asked.onAnswer.accept(refusal); }
     public void onReport(Report answer) {
         Asked asked = waiting.remove(answer.tag);
         if (asked != null) {
-            count(-asked.heldBytes); asked.exchange.attempt(() -> asked.onAnswer.accept(answer));
+            count(-asked.heldBytes);
+            asked.exchange.attempt(() -> asked.onAnswer.accept(answer));
         }
     }
 

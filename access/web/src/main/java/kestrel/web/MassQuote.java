@@ -44,7 +44,8 @@ final class MassQuote {
             Requests.read(Operation.QUOTE, fields, shift.markets(), quote);
             parts.add(new KeySession.Asked(quote, exchange, fields.heldBytes(), answer -> onAnswer(index, answer)));
         }
-        KeySession session = shift.session(exchange.login(), parts.stream().allMatch(part -> part.request().cancels()));
+        KeySession session = shift.session(
+                exchange.login(), parts.stream().allMatch(part -> part.request().cancels()));
         parts.forEach(session::send);
     }
 

@@ -59,18 +59,20 @@ final class OpenApi {
                 describe(Words.of(operation), operation.method, operation.path, operation.required, operation.optional);
             }
         }
-        describeMassQuote(); describe("stream", "GET", TradingStream.PATH, 0, TradingStream.PARAMETERS);
+        describeMassQuote();
+        describe("stream", "GET", TradingStream.PATH, 0, TradingStream.PARAMETERS);
         describe("market", "GET", MarketStream.PATH, Field.PAIRS.bit(), 0);
         describe("post_trade", "GET", PostTradeStream.PATH, 0, PostTradeStream.PARAMETERS);
     }
 
     private void describeMassQuote() {
-describe("mass_quote", "POST", MassQuote.PATH, Operation.QUOTE.required, Operation.QUOTE.optional);
-ObjectNode content = (ObjectNode) operations.requiredAt("/mass_quote/requestBody/content/application~1json");
-JsonNode quote = content.remove("schema");
-content.putObject("schema").put("type", "array").put("minItems", 1).set("items", quote); }
+        describe("mass_quote", "POST", MassQuote.PATH, Operation.QUOTE.required, Operation.QUOTE.optional);
+        ObjectNode content = (ObjectNode) operations.requiredAt("/mass_quote/requestBody/content/application~1json");
+        JsonNode quote = content.remove("schema");
+        content.putObject("schema").put("type", "array").put("minItems", 1).set("items", quote);
+    }
 
-private void describe(String name, String method, String path, long required, long optional) {
+    private void describe(String name, String method, String path, long required, long optional) {
         ObjectNode entry = ((ObjectNode) operations.required(name)).put("operationId", name);
         root.withObjectProperty("paths").withObjectProperty(path).set(method.toLowerCase(Locale.ROOT), entry);
         if (method.equals("POST")) {

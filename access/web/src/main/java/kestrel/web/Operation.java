@@ -1,11 +1,10 @@
 package kestrel.web;
 
-import static kestrel.web.Field.WINDOW_MS;
-import static kestrel.web.Field.ASKS;
-import static kestrel.web.Field.BIDS;
 import static kestrel.web.Field.ACCOUNT;
 import static kestrel.web.Field.AMOUNT;
+import static kestrel.web.Field.ASKS;
 import static kestrel.web.Field.ASSET;
+import static kestrel.web.Field.BIDS;
 import static kestrel.web.Field.CLIENT_ORDER_ID;
 import static kestrel.web.Field.CURSOR;
 import static kestrel.web.Field.EXPIRES_AT;
@@ -29,6 +28,7 @@ import static kestrel.web.Field.TIMEOUT_MS;
 import static kestrel.web.Field.TIMER;
 import static kestrel.web.Field.TYPE;
 import static kestrel.web.Field.VALID_UNTIL;
+import static kestrel.web.Field.WINDOW_MS;
 import static kestrel.web.Field.mask;
 
 import java.util.Arrays;
@@ -49,8 +49,17 @@ enum Operation {
             "/v1/replaces",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, PRICE, QUANTITY),
             mask(LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
-    QUOTE("POST", "/v1/quotes", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR), mask(BIDS, ASKS, VALID_UNTIL, RESENT, FIRST_SENT)),
-PROTECT("POST", "/v1/protects", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, QUANTITY), mask(WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)), MASS_CANCEL(
+    QUOTE(
+            "POST",
+            "/v1/quotes",
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR),
+            mask(BIDS, ASKS, VALID_UNTIL, RESENT, FIRST_SENT)),
+    PROTECT(
+            "POST",
+            "/v1/protects",
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, QUANTITY),
+            mask(WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)),
+    MASS_CANCEL(
             "POST",
             "/v1/mass-cancels",
             mask(ACCOUNT, CLIENT_ORDER_ID),
@@ -80,7 +89,8 @@ PROTECT("POST", "/v1/protects", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, QUANTITY), 
     final String method;
 
     final String path;
-    final long required; final long optional;
+    final long required;
+    final long optional;
 
     Operation(String method, String path, long required, long optional) {
         this.method = method;

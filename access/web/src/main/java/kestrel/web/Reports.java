@@ -143,9 +143,19 @@ final class Reports {
         }
         if (report.locked == 0) {
             out.text("locked", "0");
-        } else if (report.side != null || request.action == Action.QUOTE) { Pair pair = markets.pair(report.pair);
-out.amount("locked", report.locked, markets.unitSize(report.side == null ? pair.quote() : pair.paidAsset(report.side))); }
-if (report.lockedBase != 0) { out.amount("locked_base", report.lockedBase, markets.unitSize(markets.pair(report.pair).base())); }
+        } else if (report.side != null || request.action == Action.QUOTE) {
+            Pair pair = markets.pair(report.pair);
+            out.amount(
+                    "locked",
+                    report.locked,
+                    markets.unitSize(report.side == null ? pair.quote() : pair.paidAsset(report.side)));
+        }
+        if (report.lockedBase != 0) {
+            out.amount(
+                    "locked_base",
+                    report.lockedBase,
+                    markets.unitSize(markets.pair(report.pair).base()));
+        }
         writeLabel(request.options.label(), out);
     }
 
@@ -174,7 +184,8 @@ if (report.lockedBase != 0) { out.amount("locked_base", report.lockedBase, marke
         }
         if (report.outcome != null) {
             out.word("reason", report.outcome);
-        } else if (report.event != Event.PULLED) { writeTerms(report.pair, report.price, report.quantity, markets, out);
+        } else if (report.event != Event.PULLED) {
+            writeTerms(report.pair, report.price, report.quantity, markets, out);
         }
         if (report.event == Event.FILL || report.event == Event.REVERSAL) {
             writeFill(
@@ -193,7 +204,10 @@ if (report.lockedBase != 0) { out.amount("locked_base", report.lockedBase, marke
                 out.amount("total", report.missed.total(), markets.lotSize(report.pair));
             }
         }
-        if (report.level) { out.amount("level_price", report.levelPrice, markets.tickSize(report.pair)); } if (report.inUncross) {
+        if (report.level) {
+            out.amount("level_price", report.levelPrice, markets.tickSize(report.pair));
+        }
+        if (report.inUncross) {
             out.flag("uncross", true);
         }
         if (report.detail != null) {

@@ -1,8 +1,8 @@
 package kestrel.web;
 
-import kestrel.client.LadderReader;
 import java.util.List;
 import kestrel.client.ClientException;
+import kestrel.client.LadderReader;
 import kestrel.client.Markets;
 import kestrel.client.TermsReader;
 import kestrel.protocol.Request;
@@ -37,7 +37,8 @@ final class Requests {
             case CANCEL -> into.cancel(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID));
             case REPLACE -> into.replace(account, id, pair, fields.count(Field.TARGET_CLIENT_ORDER_ID), 0, 0);
             case QUOTE -> ladder(fields, markets, pair).toQuote(account, id, into);
-case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS, 0, Long.MAX_VALUE, 0)); case MASS_CANCEL -> into.massCancel(account, id, pair);
+            case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS, 0, Long.MAX_VALUE, 0));
+            case MASS_CANCEL -> into.massCancel(account, id, pair);
             default -> throw new IllegalArgumentException(operation + " is not a request");
         }
         into.firstSentMicros = fields.micros(Field.FIRST_SENT);
@@ -48,7 +49,7 @@ case PROTECT -> into.protect(account, id, pair, 0, fields.count(Field.WINDOW_MS,
             return null;
         } catch (ClientException e) {
             // A protect may have a quantity of zero.
-into.quantity = operation == Operation.PROTECT ? -1 : 0;
+            into.quantity = operation == Operation.PROTECT ? -1 : 0;
             into.maxSpend = 0;
             return HttpError.of(e);
         }
@@ -62,13 +63,19 @@ into.quantity = operation == Operation.PROTECT ? -1 : 0;
     }
 
     private static LadderReader ladder(Fields fields, Markets markets, int pair) {
-LadderReader ladder = new LadderReader(markets, pair);
-for (Side side : SIDES) { List<String> texts = fields.levels(side == Side.BUY ? Field.BIDS : Field.ASKS);
-for (int at = 0; at < texts.size(); at += 2) { String price = texts.get(at); String quantity = texts.get(at + 1);
-ladder.add(side, part -> Fields.amountOf(part == TermsReader.Part.PRICE ? price : quantity)); } }
-return ladder; }
+        LadderReader ladder = new LadderReader(markets, pair);
+        for (Side side : SIDES) {
+            List<String> texts = fields.levels(side == Side.BUY ? Field.BIDS : Field.ASKS);
+            for (int at = 0; at < texts.size(); at += 2) {
+                String price = texts.get(at);
+                String quantity = texts.get(at + 1);
+                ladder.add(side, part -> Fields.amountOf(part == TermsReader.Part.PRICE ? price : quantity));
+            }
+        }
+        return ladder;
+    }
 
-private static RequestOptions options(Fields fields) {
+    private static RequestOptions options(Fields fields) {
         String label = fields.text(Field.LABEL, "");
         if (!RequestOptions.isLabel(label)) {
             throw HttpError.malformed(

@@ -69,7 +69,8 @@ public final class Quotes {
     }
 
     public static Request withLadder(Request quote, Ladder ladder) {
-        return quote.setOptions(quote.options.withFields(quote.options.fields().with(OrderField.LADDER, ladder.toBytes())));
+        return quote.setOptions(
+                quote.options.withFields(quote.options.fields().with(OrderField.LADDER, ladder.toBytes())));
     }
 
     /** Funds' verdict on a quote that is not the newest. It then changes nothing. */

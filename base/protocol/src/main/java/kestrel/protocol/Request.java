@@ -118,10 +118,12 @@ public final class Request {
     }
 
     /** Call it after the method that sets the terms, which clears the options. A quote or protect keeps the terms that are among its fields. */
-public Request with(RequestOptions wanted) { return setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted); }
+    public Request with(RequestOptions wanted) {
+        return setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted);
+    }
 
-/** Exactly these, fields included. */
-public Request setOptions(RequestOptions wanted) {
+    /** Exactly these, fields included. */
+    public Request setOptions(RequestOptions wanted) {
         // Storing a reference costs the collector's barrier, which plain requests are spared.
         if (!isSame(options, wanted)) {
             options = wanted;
@@ -173,7 +175,10 @@ public Request setOptions(RequestOptions wanted) {
 
     /** Whether it only asks for the answer to an earlier sending. See {@link #resent}. */
     public boolean isRetry() {
-        return resent && options.once() && action != Action.CANCEL && (action != Action.QUOTE || options.fields().hasBytes(OrderField.LADDER));
+        return resent
+                && options.once()
+                && action != Action.CANCEL
+                && (action != Action.QUOTE || options.fields().hasBytes(OrderField.LADDER));
     }
 
     /** Whether a FIX session has sent this order or replace again, to be decided in its turn if it has not been. */

@@ -1,26 +1,26 @@
 package kestrel.cli.trial;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import kestrel.protocol.OrderField;
-import kestrel.protocol.Ladder;
-import kestrel.client.Markets;
-import kestrel.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.bench.Settings;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Traffic;
 import kestrel.bench.workload.TrafficPlan;
+import kestrel.bench.workload.Workload;
 import kestrel.cli.input.OrderFile;
 import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
+import kestrel.client.Markets;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Action;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -28,7 +28,8 @@ import kestrel.protocol.Words;
 
 /** Writes the bench's traffic as files for {@code deposit} and {@code send}. Balance reads are left out. */
 final class TrafficFiles {
-    private final String header; private final Markets markets;
+    private final String header;
+    private final Markets markets;
 
     private final Listing listing;
     private final Settings settings;
@@ -37,7 +38,10 @@ final class TrafficFiles {
 
     TrafficFiles(Listing listing, Settings settings) {
         this.listing = listing;
-        this.settings = settings; header = OrderFile.COLUMNS + ",max_spend" + (settings.workload == Workload.QUOTES ? ",bids,asks,window_ms" : ""); markets = new Markets(listing);
+        this.settings = settings;
+        header =
+                OrderFile.COLUMNS + ",max_spend" + (settings.workload == Workload.QUOTES ? ",bids,asks,window_ms" : "");
+        markets = new Markets(listing);
         population = new Population(listing, settings.accounts, listing.pairs().size());
         var plan = new TrafficPlan(settings.workload, settings.rate, settings.seed, settings.deepOrders);
         traffic = new Traffic(population, population.accounts(), plan);
@@ -96,10 +100,18 @@ final class TrafficFiles {
         var _ = request.target == 0 ? out.empty() : out.number(request.target);
         boolean capped = market && request.side == Side.BUY && request.maxSpend > 0;
         var _ = capped ? columns.amount(pair.quote(), request.maxSpend) : out.empty();
-if (settings.workload == Workload.QUOTES) { out.text(levels(request, Side.BUY)).text(levels(request, Side.SELL));
-var _ = request.action == Action.PROTECT ? out.number(request.get(OrderField.WINDOW_MILLIS)) : out.empty(); }
-out.endRow(); }
+        if (settings.workload == Workload.QUOTES) {
+            out.text(levels(request, Side.BUY)).text(levels(request, Side.SELL));
+            var _ = request.action == Action.PROTECT ? out.number(request.get(OrderField.WINDOW_MILLIS)) : out.empty();
+        }
+        out.endRow();
+    }
 
-private String levels(Request quote, Side side) { Ladder ladder = Ladder.of(quote);
-return IntStream.range(0, ladder.count(side)).mapToObj(i -> markets.priceText(quote.pair, ladder.price(side, i)) + ":" + markets.quantityText(quote.pair, ladder.lots(side, i))).collect(Collectors.joining(" ")); }
+    private String levels(Request quote, Side side) {
+        Ladder ladder = Ladder.of(quote);
+        return IntStream.range(0, ladder.count(side))
+                .mapToObj(i -> markets.priceText(quote.pair, ladder.price(side, i)) + ":"
+                        + markets.quantityText(quote.pair, ladder.lots(side, i)))
+                .collect(Collectors.joining(" "));
+    }
 }

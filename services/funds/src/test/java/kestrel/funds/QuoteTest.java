@@ -146,13 +146,18 @@ class QuoteTest extends Story {
                 .containsExactly("repeated", "duplicate_id");
     }
 
-    @Test void aRetryWhoseFirstNeverCameActsOnlyIfItIsAPull() {
-Request quote = bid(2, 11, 1).with(RequestOptions.NONE.withOnce()); Request pull = quote(3, Ladder.builder()).with(RequestOptions.NONE.withOnce());
-quote.resent = true; pull.resent = true;
+    @Test
+    void aRetryWhoseFirstNeverCameActsOnlyIfItIsAPull() {
+        Request quote = bid(2, 11, 1).with(RequestOptions.NONE.withOnce());
+        Request pull = quote(3, Ladder.builder()).with(RequestOptions.NONE.withOnce());
+        quote.resent = true;
+        pull.resent = true;
 
-assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "locked 0"); assertThat(openIds()).isEmpty(); }
+        assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "locked 0");
+        assertThat(openIds()).isEmpty();
+    }
 
-@Test
+    @Test
     void whatNoLibraryWouldSendIsRejected() {
         Request garbled = bid(1, 1, 1)
                 .with(RequestOptions.NONE.withFields(Fields.NONE.with(OrderField.LADDER, new byte[] {9, 1})));
@@ -182,8 +187,6 @@ assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "no
     private static Request quote(long id, Ladder.Builder levels) {
         return new Request().quote(ANN, id, BTC_USD, levels.build());
     }
-
-    
 
     /** Of the quotes so far. */
     private List<String> outcomes() {

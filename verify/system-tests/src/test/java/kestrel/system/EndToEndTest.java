@@ -78,7 +78,7 @@ class EndToEndTest {
         assertThat(balances()).containsExactlyInAnyOrderElementsOf(balances);
         assertThat(succeed("orders")).isEqualTo(orders);
         assertThat(send("0,2,new,2,X-USD,buy,limit,ioc,11,1,\n"))
-                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0,");
+                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0,,,");
 
         assertThat(run("node", "funds-0").err()).contains("is held by another process");
         succeed("down");
@@ -189,24 +189,38 @@ class EndToEndTest {
         assertThat(dir).doesNotExist();
     }
 
-    @Test void aLadderAndTheCountOfItsProtectionSurviveKillingEveryProcess() throws IOException {
-upAndFund();
-assertThat(sendUnder(OrderFile.COLUMNS + ",bids,asks,window_ms\n", """
+    @Test
+    void aLadderAndTheCountOfItsProtectionSurviveKillingEveryProcess() throws IOException {
+        upAndFund();
+        assertThat(sendUnder(OrderFile.COLUMNS + ",bids,asks,window_ms\n", """
         0,1,protect,1,X-USD,,,,,3,,,,60000
         0,1,quote,2,X-USD,,,,,,,,10.25:2,
         0,1,quote,3,X-USD,,,,,,,,11:2 10.5:2 12:2,
-        """)).contains("1,2,done,off_tick,X-USD,2,,,,,,,,,,,", "1,3,accepted,,X-USD,,,,,,,,0,,,,6", "1,3,resting,,X-USD,3,sell,10.5,2,,,,,,,10.5,");
-send("0,2,new,1,X-USD,buy,limit,ioc,11,2,\n");
+        """))
+                .contains(
+                        "1,2,done,off_tick,X-USD,2,,,,,,,,,,,",
+                        "1,3,accepted,,X-USD,,,,,,,,0,,,,6",
+                        "1,3,resting,,X-USD,3,sell,10.5,2,,,,,,,10.5,");
+        send("0,2,new,1,X-USD,buy,limit,ioc,11,2,\n");
 
-killCluster(); succeed("up");
+        killCluster();
+        succeed("up");
 
-assertThat(succeed("orders")).endsWith("quantity\n1,3,X-USD,sell,11,2\n1,3,X-USD,sell,12,2\n");
-assertThat(send("0,1,cancel,4,X-USD,,,,,,3\n0,2,new,2,X-USD,buy,limit,ioc,12,4,\n")).contains("1,0,pulled,,X-USD,7,,,,,,,,,protection,,", "1,3,done,cancelled,X-USD,7,sell,12,,,,,,,protection,12,");
-assertThat(succeed("history", "--account=1", "--order=3")).contains(",quote,,X-USD,3,3,sell,,12,2,", ",done,filled,X-USD,6,3,sell,,11,", ",done,cancelled,X-USD,7,3,sell,,12,");
-assertThat(balances()).contains("1,X,96,96,0");
-succeed("audit"); }
+        assertThat(succeed("orders")).endsWith("quantity\n1,3,X-USD,sell,11,2\n1,3,X-USD,sell,12,2\n");
+        assertThat(send("0,1,cancel,4,X-USD,,,,,,3\n0,2,new,2,X-USD,buy,limit,ioc,12,4,\n"))
+                .contains(
+                        "1,0,pulled,,X-USD,7,,,,,,,,,protection,,",
+                        "1,3,done,cancelled,X-USD,7,sell,12,,,,,,,protection,12,");
+        assertThat(succeed("history", "--account=1", "--order=3"))
+                .contains(
+                        ",quote,,X-USD,3,3,sell,,12,2,",
+                        ",done,filled,X-USD,6,3,sell,,11,",
+                        ",done,cancelled,X-USD,7,3,sell,,12,");
+        assertThat(balances()).contains("1,X,96,96,0");
+        succeed("audit");
+    }
 
-private Path upAndFund(String... options) throws IOException {
+    private Path upAndFund(String... options) throws IOException {
         Path pairs = file("pair,base,quote,tick_size,lot_size,taker_fee_bps\nX-USD,X,USD,0.5,1,100\n");
         succeed("up", with(options, "--pairs=" + pairs, "--shards=3", "--set=funds_segment_bytes=1048576"));
         Path deposits = file("account,asset,amount\n1,X,100\n2,USD,1000\n");
@@ -215,9 +229,11 @@ private Path upAndFund(String... options) throws IOException {
     }
 
     /** The reports, without their times or any refusal by a cluster that has only just started. */
-    private List<String> send(String rows, String... options) throws IOException { return sendUnder(ORDERS, rows, options); }
+    private List<String> send(String rows, String... options) throws IOException {
+        return sendUnder(ORDERS, rows, options);
+    }
 
-private List<String> sendUnder(String header, String rows, String... options) throws IOException {
+    private List<String> sendUnder(String header, String rows, String... options) throws IOException {
         Path reports = scratch.resolve("reports.csv");
         String json = succeed("send", with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json"));
         assertThat(JsonMapper.shared().readTree(json).get("sent").asLong())

@@ -24,7 +24,8 @@ final class Dictionary {
     static final int TAG_LIMIT = 1000;
 
     /** The types that the venue acts on. Rejects are left out, since rejecting one could go on for ever. */
-    private static final Set<String> SERVED = Set.of("0", "1", "2", "4", "5", "A", "D", "F", "G", "H", "i", "Z", "q", "AF");
+    private static final Set<String> SERVED =
+            Set.of("0", "1", "2", "4", "5", "A", "D", "F", "G", "H", "i", "Z", "q", "AF");
 
     static final Dictionary FIX_44 = new Dictionary(read("/FIX44.xml"));
 
@@ -86,7 +87,8 @@ final class Dictionary {
         for (String type : List.of("D", "F", "G", "q")) {
             served(type).add(FIX44Tags.ValidUntilTime, false);
         }
-        served("q").add(FIX44Tags.Account, false); served("i").add(FIX44Tags.TransactTime, false);
+        served("q").add(FIX44Tags.Account, false);
+        served("i").add(FIX44Tags.TransactTime, false);
     }
 
     private Layout served(String type) {

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Framer {
     public static final int MAX_BODY_BYTES = 4096;
-/** Of a MassQuote or a QuoteCancel. */
-public static final int MAX_QUOTE_BYTES = 48 << 10;
-
+    /** Of a MassQuote or a QuoteCancel. */
+    public static final int MAX_QUOTE_BYTES = 48 << 10;
 
     static final byte SOH = 1;
     static final int CHECKSUM_BYTES = 7;
@@ -34,8 +33,8 @@ public static final int MAX_QUOTE_BYTES = 48 << 10;
     private int searched;
     private boolean skipping;
     private boolean garbled;
-/** Whether a message has been taken. A connection's first must be a Logon, so only a client with a key can send a long one. */
-private boolean hasBegun;
+    /** Whether a message has been taken. A connection's first must be a Logon, so only a client with a key can send a long one. */
+    private boolean hasBegun;
 
     public void add(ByteBuf more) {
         int left = waitingBytes();
@@ -103,7 +102,9 @@ private boolean hasBegun;
         int length = 0;
         for (int at = firstDigit; at < bytes.size(); at++) {
             if (array[at] == SOH) {
-                return length > MAX_BODY_BYTES && !mayBeLongQuote(at + 1, length) ? judgeOversized(at) : checkEnd(at + 1 + length + CHECKSUM_BYTES);
+                return length > MAX_BODY_BYTES && !mayBeLongQuote(at + 1, length)
+                        ? judgeOversized(at)
+                        : checkEnd(at + 1 + length + CHECKSUM_BYTES);
             }
             if (array[at] < '0' || array[at] > '9' || at - firstDigit == MAX_LENGTH_DIGITS) {
                 return start;
@@ -114,19 +115,27 @@ private boolean hasBegun;
     }
 
     /** Takes the two bytes after {@code 35=}. */
-static boolean isOfQuotes(byte type, byte next) { return (type == 'i' || type == 'Z') && next == SOH; }
+    static boolean isOfQuotes(byte type, byte next) {
+        return (type == 'i' || type == 'Z') && next == SOH;
+    }
 
-private boolean mayBeLongQuote(int body, int length) {
-return hasBegun && length <= MAX_QUOTE_BYTES && (bytes.size() <= body + 4 || isOfQuotes(bytes.array()[body + 3], bytes.array()[body + 4])); }
+    private boolean mayBeLongQuote(int body, int length) {
+        return hasBegun
+                && length <= MAX_QUOTE_BYTES
+                && (bytes.size() <= body + 4 || isOfQuotes(bytes.array()[body + 3], bytes.array()[body + 4]));
+    }
 
-/** A message that is too long would come again with every resend, so it cannot be skipped in silence. */
+    /** A message that is too long would come again with every resend, so it cannot be skipped in silence. */
     private int judgeOversized(int lengthEnd) {
         int end = findTrailer(lengthEnd);
         int limit = lengthEnd + 1 + MAX_BODY_BYTES + CHECKSUM_BYTES;
         if (end == NONE ? bytes.size() >= limit : end > limit) {
             skip();
             throw new Oversized(
-                    "a message's body has at most " + MAX_BODY_BYTES + " bytes, or a MassQuote's " + MAX_QUOTE_BYTES, bytes.array(), lengthEnd, limit);
+                    "a message's body has at most " + MAX_BODY_BYTES + " bytes, or a MassQuote's " + MAX_QUOTE_BYTES,
+                    bytes.array(),
+                    lengthEnd,
+                    limit);
         }
         return end == NONE ? NONE : start;
     }
@@ -170,7 +179,8 @@ return hasBegun && length <= MAX_QUOTE_BYTES && (bytes.size() <= body + 4 || isO
             view = ByteBuffer.wrap(bytes.array());
         }
         view.limit(end).position(start);
-        start = end; hasBegun = true;
+        start = end;
+        hasBegun = true;
         skipping = false;
         return view;
     }

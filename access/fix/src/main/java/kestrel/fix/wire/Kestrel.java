@@ -21,10 +21,10 @@ public final class Kestrel {
 
     /** On a new order: 1 cancels the taker, 2 the maker and 3 both. */
     public static final int SELF_TRADE = 9003;
-/** On a MassQuote, with the window in milliseconds: sets the maker's protection on each of its symbols, ahead of its quotes. */
-public static final int PROTECTION_QUANTITY = 9004;
+    /** On a MassQuote, with the window in milliseconds: sets the maker's protection on each of its symbols, ahead of its quotes. */
+    public static final int PROTECTION_QUANTITY = 9004;
 
-public static final int PROTECTION_WINDOW = 9005;
+    public static final int PROTECTION_WINDOW = 9005;
 
     /** A TestRequest whose id starts with this is answered after the reports of all that the venue has accepted. */
     public static final String SYNC_PREFIX = "sync";

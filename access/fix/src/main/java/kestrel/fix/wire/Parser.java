@@ -18,7 +18,8 @@ final class Parser {
 
     private final Fields fields = new Fields();
     private final Value digits = new Value();
-    private int messageStart; private int mostFields;
+    private int messageStart;
+    private int mostFields;
 
     /** Null if the message is garbled: its checksum is wrong, or its third field is not MsgType. */
     @Nullable
@@ -38,7 +39,8 @@ final class Parser {
             return null;
         }
         fields.clear();
-        messageStart = start; mostFields = Framer.isOfQuotes(bytes[at + 3], bytes[at + 4]) ? Wire.MAX_QUOTE_FIELDS : Wire.MAX_FIELDS;
+        messageStart = start;
+        mostFields = Framer.isOfQuotes(bytes[at + 3], bytes[at + 4]) ? Wire.MAX_QUOTE_FIELDS : Wire.MAX_FIELDS;
         while (at < end) {
             at = readField(bytes, at, end) + 1;
         }
@@ -72,8 +74,7 @@ final class Parser {
         }
         if (fields.count() == mostFields || end - equals - 1 > Wire.MAX_VALUE_BYTES) {
             throw new Oversized(
-                    "a message has at most " + mostFields + " fields, of at most " + Wire.MAX_VALUE_BYTES
-                            + " bytes",
+                    "a message has at most " + mostFields + " fields, of at most " + Wire.MAX_VALUE_BYTES + " bytes",
                     bytes,
                     messageStart,
                     limit);

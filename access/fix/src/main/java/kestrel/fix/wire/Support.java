@@ -91,14 +91,34 @@ public final class Support {
             .only(FIX44Tags.SubscriptionRequestType, "0", "1");
 
     /** Of a MassQuote or a QuoteCancel. */
-private static final Support QUOTES = new Support()
-.acts(FIX44Tags.QuoteID, FIX44Tags.Account, FIX44Tags.QuoteCancelType, FIX44Tags.DefBidSize, FIX44Tags.DefOfferSize, FIX44Tags.NoQuoteSets, FIX44Tags.NoQuoteEntries, FIX44Tags.Symbol, FIX44Tags.BidPx, FIX44Tags.OfferPx, FIX44Tags.BidSize, FIX44Tags.OfferSize)
-.describes(FIX44Tags.QuoteReqID, FIX44Tags.QuoteResponseLevel, FIX44Tags.AccountType, FIX44Tags.QuoteSetID, FIX44Tags.UnderlyingSymbol, FIX44Tags.TotNoQuoteEntries, FIX44Tags.QuoteEntryID)
-.describesParties()
-// Tradeable; a ladder is never put together from several messages.
-.only(FIX44Tags.QuoteType, "1").only(FIX44Tags.LastFragment, "Y");
+    private static final Support QUOTES = new Support()
+            .acts(
+                    FIX44Tags.QuoteID,
+                    FIX44Tags.Account,
+                    FIX44Tags.QuoteCancelType,
+                    FIX44Tags.DefBidSize,
+                    FIX44Tags.DefOfferSize,
+                    FIX44Tags.NoQuoteSets,
+                    FIX44Tags.NoQuoteEntries,
+                    FIX44Tags.Symbol,
+                    FIX44Tags.BidPx,
+                    FIX44Tags.OfferPx,
+                    FIX44Tags.BidSize,
+                    FIX44Tags.OfferSize)
+            .describes(
+                    FIX44Tags.QuoteReqID,
+                    FIX44Tags.QuoteResponseLevel,
+                    FIX44Tags.AccountType,
+                    FIX44Tags.QuoteSetID,
+                    FIX44Tags.UnderlyingSymbol,
+                    FIX44Tags.TotNoQuoteEntries,
+                    FIX44Tags.QuoteEntryID)
+            .describesParties()
+            // Tradeable; a ladder is never put together from several messages.
+            .only(FIX44Tags.QuoteType, "1")
+            .only(FIX44Tags.LastFragment, "Y");
 
-private final BitSet anyValue = new BitSet();
+    private final BitSet anyValue = new BitSet();
     private final Map<Integer, List<String>> someValues = new HashMap<>();
 
     /** With what every request may have. */
@@ -151,7 +171,12 @@ private final BitSet anyValue = new BitSet();
             }
             // An id names the order, and what an engine repeats of its terms changes nothing. A condition would.
             case FIX44MsgTypes.OrderCancelRequest -> forbid(message, FIX44Tags.OrigOrdModTime);
-            case FIX44MsgTypes.MassQuote, FIX44MsgTypes.QuoteCancel -> { QUOTES.checkAll(message); forbid(message, Kestrel.SELF_TRADE); forbid(message, Kestrel.CANCEL_ON_DISCONNECT); } case FIX44MsgTypes.OrderMassCancelRequest -> {
+            case FIX44MsgTypes.MassQuote, FIX44MsgTypes.QuoteCancel -> {
+                QUOTES.checkAll(message);
+                forbid(message, Kestrel.SELF_TRADE);
+                forbid(message, Kestrel.CANCEL_ON_DISCONNECT);
+            }
+            case FIX44MsgTypes.OrderMassCancelRequest -> {
                 MASS_CANCEL.checkAll(message);
                 if ("7".contentEquals(message.asSent(FIX44Tags.MassCancelRequestType))
                         && !symbolOf(message).isEmpty()) {
@@ -214,9 +239,18 @@ private final BitSet anyValue = new BitSet();
         return this;
     }
 
-    private Support describesParties() { return describes(FIX44Tags.NoPartyIDs, FIX44Tags.PartyID, FIX44Tags.PartyIDSource, FIX44Tags.PartyRole, FIX44Tags.NoPartySubIDs, FIX44Tags.PartySubID, FIX44Tags.PartySubIDType); }
+    private Support describesParties() {
+        return describes(
+                FIX44Tags.NoPartyIDs,
+                FIX44Tags.PartyID,
+                FIX44Tags.PartyIDSource,
+                FIX44Tags.PartyRole,
+                FIX44Tags.NoPartySubIDs,
+                FIX44Tags.PartySubID,
+                FIX44Tags.PartySubIDType);
+    }
 
-private Support only(int tag, String... values) {
+    private Support only(int tag, String... values) {
         someValues.put(tag, List.of(values));
         return this;
     }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** One thread's engine, shared by its connections: it parses one message at a time, and writes one at a time. */
 public final class Wire {
     public static final int MAX_FIELDS = 100;
-/** Of a MassQuote or a QuoteCancel. */
-public static final int MAX_QUOTE_FIELDS = 4096;
+    /** Of a MassQuote or a QuoteCancel. */
+    public static final int MAX_QUOTE_FIELDS = 4096;
 
     public static final int MAX_VALUE_BYTES = 511;
 

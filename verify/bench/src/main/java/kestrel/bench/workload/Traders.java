@@ -58,9 +58,12 @@ final class Traders {
     }
 
     /** A market maker and one of its pairs. Returns false if this sender has none. */
-boolean pickQuoter() { pair = makerPairs[random.nextInt(TABLE_SIZE)]; return pickMaker(); }
+    boolean pickQuoter() {
+        pair = makerPairs[random.nextInt(TABLE_SIZE)];
+        return pickMaker();
+    }
 
-/** Keeps the pair. Returns false, and keeps the account too, if this sender has no market maker. */
+    /** Keeps the pair. Returns false, and keeps the account too, if this sender has no market maker. */
     boolean pickMaker() {
         if (makers.length > 0) {
             account = makers[random.nextInt(makers.length)];

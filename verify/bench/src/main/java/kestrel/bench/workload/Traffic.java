@@ -1,10 +1,10 @@
 package kestrel.bench.workload;
 
-import kestrel.protocol.Ladder;
 import static kestrel.bench.workload.Population.MID;
 
 import java.util.SplittableRandom;
 import kestrel.bench.workload.Message.Kind;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -20,7 +20,8 @@ public final class Traffic {
     private static final int SPREAD = 3;
     private static final int TAKER_REACH = 60;
     private static final int MAX_LOTS = 100;
-    private static final int SWEPT_ORDERS = 3000; private static final int QUOTED_DEPTH = 10;
+    private static final int SWEPT_ORDERS = 3000;
+    private static final int QUOTED_DEPTH = 10;
     private static final double REPLACE_SHARE = 0.08;
     private static final double TAKER_SHARE = 0.027;
     private static final double LISTING_TAKER_SHARE = 0.25;
@@ -38,7 +39,8 @@ public final class Traffic {
     private final Crash crash;
     private final Script script;
     private final OpenOrders open;
-    private final int steadyOrders; private final Ladder.Builder levels = Ladder.builder();
+    private final int steadyOrders;
+    private final Ladder.Builder levels = Ladder.builder();
     private long lastId;
     private long dueNanos;
     private long episode;
@@ -153,7 +155,12 @@ public final class Traffic {
                     spenders.write(script, true);
                 }
             }
-            case QUOTES -> { if (random.nextBoolean() && traders.pickQuoter()) { quote(script.add(Kind.REQUEST)); } } case CRASH, PANIC -> scriptAtOnce = crash.write(script, dueNanos);
+            case QUOTES -> {
+                if (random.nextBoolean() && traders.pickQuoter()) {
+                    quote(script.add(Kind.REQUEST));
+                }
+            }
+            case CRASH, PANIC -> scriptAtOnce = crash.write(script, dueNanos);
             default -> {}
         }
     }
@@ -175,15 +182,20 @@ public final class Traffic {
     }
 
     /** Few levels keep their place. The protection is wide, so that it counts every fill and rejects nothing. */
-private void quote(Request request) {
-if (random.nextInt(1000) == 0) { request.protect(traders.account, nextId(), traders.pair, 1L << 30, 1000); return; }
-int shift = random.nextInt(4);
-for (int depth = 0; depth < QUOTED_DEPTH; depth++) {
-levels.bid(price(Side.BUY, SPREAD + shift + 4L * depth), 1L + random.nextInt(MAX_LOTS));
-levels.ask(price(Side.SELL, SPREAD + shift + 4L * depth), 1L + random.nextInt(MAX_LOTS)); }
-request.quote(traders.account, nextId(), traders.pair, levels.build()); }
+    private void quote(Request request) {
+        if (random.nextInt(1000) == 0) {
+            request.protect(traders.account, nextId(), traders.pair, 1L << 30, 1000);
+            return;
+        }
+        int shift = random.nextInt(4);
+        for (int depth = 0; depth < QUOTED_DEPTH; depth++) {
+            levels.bid(price(Side.BUY, SPREAD + shift + 4L * depth), 1L + random.nextInt(MAX_LOTS));
+            levels.ask(price(Side.SELL, SPREAD + shift + 4L * depth), 1L + random.nextInt(MAX_LOTS));
+        }
+        request.quote(traders.account, nextId(), traders.pair, levels.build());
+    }
 
-private void ordinary(Request request) {
+    private void ordinary(Request request) {
         double roll = random.nextDouble();
         if (crash.isPulling(open.size())) {
             open.cancel(open.size() - 1, nextId(), request);

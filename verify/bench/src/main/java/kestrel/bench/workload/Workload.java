@@ -33,8 +33,8 @@ public enum Workload {
     /** One pair is left to an auction of up to a million orders, which only {@code bench} holds. */
     AUCTION,
     /** Half of the messages are market makers' quotes, each of 20 levels. */
-QUOTES,
-/** See {@link Crash}. */
+    QUOTES,
+    /** See {@link Crash}. */
     CRASH,
     /** A harder {@link #CRASH}: in fewer waves, with a quarter on one pair, and with small sells behind each. */
     PANIC;

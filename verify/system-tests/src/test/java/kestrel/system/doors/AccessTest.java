@@ -1,6 +1,5 @@
 package kestrel.system.doors;
 
-import kestrel.protocol.Ladder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -20,6 +19,7 @@ import kestrel.client.ReportListener;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.Credential;
 import kestrel.protocol.Key.Access;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -56,8 +56,9 @@ class AccessTest {
                 "POST /v1/replaces",
                 "account=@&client_order_id=#&pair=BTC-USD&target_client_order_id=1&price=2&quantity=1"),
         QUOTE(Need.TRADE, "POST /v1/quotes", "account=@&client_order_id=#&pair=BTC-USD"),
-MASS_QUOTE(Need.TRADE, "POST /v1/mass-quotes", "account=@&client_order_id=#&pair=BTC-USD"),
-PROTECT(Need.TRADE, "POST /v1/protects", "account=@&client_order_id=#&pair=BTC-USD&quantity=0"), MASS_CANCEL(Need.TRADE, "POST /v1/mass-cancels", "account=@&client_order_id=#"),
+        MASS_QUOTE(Need.TRADE, "POST /v1/mass-quotes", "account=@&client_order_id=#&pair=BTC-USD"),
+        PROTECT(Need.TRADE, "POST /v1/protects", "account=@&client_order_id=#&pair=BTC-USD&quantity=0"),
+        MASS_CANCEL(Need.TRADE, "POST /v1/mass-cancels", "account=@&client_order_id=#"),
         CANCEL_AFTER(Need.TRADE, "POST /v1/cancel-after", "account=@&timeout_ms=3600000&generation=0&timer=t#"),
         RENEW_TIMER(Need.TRADE, "POST /v1/renew-timer", "account=@&generation=1&timer=t#"),
         STOP_TIMER(Need.TRADE, "POST /v1/stop-timer", "account=@&generation=0&timer=t#"),
@@ -273,8 +274,13 @@ PROTECT(Need.TRADE, "POST /v1/protects", "account=@&client_order_id=#&pair=BTC-U
         public Verdict attempt(Op op, Credential key) {
             String path = op.route.substring(op.route.indexOf('/'));
             try (WebClient web = web(key)) {
-                if (op == Op.MASS_QUOTE) { WebClient.Answer all = web.post(path, "[" + json(op, "") + "]");
-return all.status() == 200 ? verdict(all.body().at("/reports/0/reason").asString("")) : verdict(all.status()); } WebClient.Answer answer =
+                if (op == Op.MASS_QUOTE) {
+                    WebClient.Answer all = web.post(path, "[" + json(op, "") + "]");
+                    return all.status() == 200
+                            ? verdict(all.body().at("/reports/0/reason").asString(""))
+                            : verdict(all.status());
+                }
+                WebClient.Answer answer =
                         op.route.startsWith("POST") ? web.post(path, json(op, "")) : web.get(path + "?" + query(op));
                 return foundNoTimer(op, answer.body()) ? Verdict.ALLOWED : verdict(answer.status());
             }
@@ -313,14 +319,24 @@ return all.status() == 200 ? verdict(all.body().at("/reports/0/reason").asString
 
     private final class Fix implements Way {
         private static final Map<Op, String> MESSAGES = Map.of(
-                Op.NEW, "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
-                Op.CANCEL, "35=F|1=@|11=#|55=BTC-USD|41=1",
-                Op.REPLACE, "35=G|1=@|11=#|55=BTC-USD|41=1|40=2|44=2|38=1",
-                Op.MASS_CANCEL, "35=q|1=@|11=#|530=7",
-                Op.CANCEL_ON_DISCONNECT, "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
-                Op.QUOTE, "35=Z|117=#|298=4|1=@", Op.STATUS, "35=H|1=@|11=1",
-                Op.ORDERS, "35=AF|1=@|584=q|585=7",
-                Op.STREAM, "35=1|112=sync");
+                Op.NEW,
+                "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
+                Op.CANCEL,
+                "35=F|1=@|11=#|55=BTC-USD|41=1",
+                Op.REPLACE,
+                "35=G|1=@|11=#|55=BTC-USD|41=1|40=2|44=2|38=1",
+                Op.MASS_CANCEL,
+                "35=q|1=@|11=#|530=7",
+                Op.CANCEL_ON_DISCONNECT,
+                "35=D|1=@|11=#|55=BTC-USD|54=1|40=2|44=1|38=1",
+                Op.QUOTE,
+                "35=Z|117=#|298=4|1=@",
+                Op.STATUS,
+                "35=H|1=@|11=1",
+                Op.ORDERS,
+                "35=AF|1=@|584=q|585=7",
+                Op.STREAM,
+                "35=1|112=sync");
 
         @Override
         public boolean has(Op op) {
@@ -355,7 +371,8 @@ return all.status() == 200 ? verdict(all.body().at("/reports/0/reason").asString
         @Override
         public boolean has(Op op) {
             return !List.of(
-                            Op.MASS_QUOTE, Op.DEPOSIT,
+                            Op.MASS_QUOTE,
+                            Op.DEPOSIT,
                             Op.WITHDRAW,
                             Op.KEY,
                             Op.HISTORY,
@@ -379,7 +396,14 @@ return all.status() == 200 ? verdict(all.body().at("/reports/0/reason").asString
                     case NEW -> request.limit(account, ++lastId, 0, Side.BUY, TimeInForce.GTC, 100, 1);
                     case CANCEL -> request.cancel(account, ++lastId, 0, 1);
                     case REPLACE -> request.replace(account, ++lastId, 0, 1, 200, 1);
-                    case QUOTE -> request.quote(account, ++lastId, 0, Ladder.builder().bid(100, 1).build()); case PROTECT -> request.protect(account, ++lastId, 0, 0, 0); case MASS_CANCEL -> request.massCancel(account, ++lastId, Request.ALL_PAIRS);
+                    case QUOTE ->
+                        request.quote(
+                                account,
+                                ++lastId,
+                                0,
+                                Ladder.builder().bid(100, 1).build());
+                    case PROTECT -> request.protect(account, ++lastId, 0, 0, 0);
+                    case MASS_CANCEL -> request.massCancel(account, ++lastId, Request.ALL_PAIRS);
                     case STREAM -> {
                         venue.operator().send(request.cancel(account, ++lastId, 0, Long.MAX_VALUE), 0);
                         venue.operator().drain();

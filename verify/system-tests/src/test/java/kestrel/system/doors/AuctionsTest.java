@@ -1,7 +1,7 @@
 package kestrel.system.doors;
 
-import static kestrel.system.doors.QuickFix.expect;
 import static kestrel.system.doors.QuickFix.TRADING;
+import static kestrel.system.doors.QuickFix.expect;
 import static kestrel.system.doors.QuickFix.field;
 import static kestrel.system.doors.TestVenue.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,7 +23,6 @@ import kestrel.client.Event;
 import kestrel.client.LocalBook;
 import kestrel.client.MarketFeed;
 import kestrel.client.Report;
-import kestrel.cluster.Credential;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Breaker;
@@ -45,15 +44,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import quickfix.ApplicationAdapter;
-import quickfix.DefaultMessageFactory;
 import quickfix.Group;
-import quickfix.MemoryStoreFactory;
 import quickfix.Message;
-import quickfix.SLF4JLogFactory;
-import quickfix.Session;
-import quickfix.SessionID;
-import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import tools.jackson.databind.JsonNode;
 
@@ -175,7 +167,8 @@ class AuctionsTest {
         List<String> added =
                 Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
         BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
-        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
+        SocketInitiator initiator =
+                QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, venue.newAccount()), heard);
         try {
             QuickFix.send(TRADING, "35=x|320=all|559=4");
             List<String> listed = new ArrayList<>();
@@ -332,6 +325,4 @@ class AuctionsTest {
             message = schemas.check(socket.next(), schema);
         } while (!Jsons.has(message, wanted));
     }
-
-    
 }

@@ -18,7 +18,8 @@ class FixQuotesTest extends FixStory {
         ann.close();
         bobSells("s", "1", "10");
 
-        String execId = ann.logOn(1, "").expect("150=F|39=1|11=1|37=1.B.1000|151=1").get(17);
+        String execId =
+                ann.logOn(1, "").expect("150=F|39=1|11=1|37=1.B.1000|151=1").get(17);
         ann.expectNothing();
         copy.expect("35=AI|297=0");
         copy.expect("150=F|17=" + execId);
@@ -28,7 +29,8 @@ class FixQuotesTest extends FixStory {
     void aResentQuoteWhoseFirstNeverCameOnlyPulls() throws IOException {
         answers(ann.send(quote(1, "10")), 2);
 
-        assertThat(answers(ann.resend(ann.nextOut++, Duration.ZERO, quote(2, "11")), 2)).containsOnly("b 0", "AI 6 stale");
+        assertThat(answers(ann.resend(ann.nextOut++, Duration.ZERO, quote(2, "11")), 2))
+                .containsOnly("b 0", "AI 6 stale");
         assertThat(annsOrders()).isEmpty();
         assertThat(answers(ann.send(quote(2, "11")), 2)).containsOnly("b 0", "AI 5 too_late");
     }
@@ -61,7 +63,8 @@ class FixQuotesTest extends FixStory {
         ann.send(quote(2, "10").replace("117=2", "117=two")).expect("35=b|297=5|58=bad_id");
         ann.send(quote(3, "10").replace("|134=2", "")).expect("35=3|371=134");
         ann.send(quote(4, "10").replace("|295=", "|893=N|295=")).expect("35=3|371=893");
-        assertThat(answers(ann.send(quote(5, "10").replace(pair.name(), "NO-PAIR")), 2)).containsOnly("b 5 unknown_pair", "AI 5 unknown_pair");
+        assertThat(answers(ann.send(quote(5, "10").replace(pair.name(), "NO-PAIR")), 2))
+                .containsOnly("b 5 unknown_pair", "AI 5 unknown_pair");
         assertThat(annsOrders()).hasSize(1);
 
         assertThat(answers(ann.send(quote(6, "10") + "|9004=1|9005=0"), 2)).containsOnly("b 0", "AI 6 bad_time");
@@ -77,7 +80,9 @@ class FixQuotesTest extends FixStory {
         List<String> answers = new ArrayList<>();
         while (answers.size() < count) {
             Map<Integer, String> message = peer.next();
-            answers.add((message.get(35) + " " + message.get(297) + " " + message.getOrDefault(58, "").split(" ", 2)[0]).strip());
+            answers.add((message.get(35) + " " + message.get(297) + " "
+                            + message.getOrDefault(58, "").split(" ", 2)[0])
+                    .strip());
         }
         return answers;
     }

@@ -1,12 +1,5 @@
 package kestrel.system.doors;
 
-import quickfix.DefaultMessageFactory;
-import quickfix.SLF4JLogFactory;
-import quickfix.MemoryStoreFactory;
-import quickfix.SocketInitiator;
-import quickfix.ApplicationAdapter;
-import java.util.concurrent.BlockingQueue;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
@@ -15,16 +8,23 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
 import kestrel.platform.Address;
+import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
+import quickfix.MemoryStoreFactory;
 import quickfix.Message;
+import quickfix.SLF4JLogFactory;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.SocketInitiator;
 
 /** QuickFIX/J, set up from the manual's own text. */
 final class QuickFix {
@@ -82,9 +82,36 @@ final class QuickFix {
                 .orElse("");
     }
 
-/** The engine checks each message against its dictionary, and passes on none that fails. */
-static SocketInitiator connect(ClusterFolder folder, Credential key, BlockingQueue<Message> heard) throws Exception { SessionSettings settings = settings(folder, key, ""); ApplicationAdapter firm = new ApplicationAdapter() { @Override public void fromApp(Message message, SessionID session) { if (session.equals(TRADING)) { heard.add(message); } } }; SocketInitiator initiator = new SocketInitiator( firm, new MemoryStoreFactory(), settings, new SLF4JLogFactory(settings), new DefaultMessageFactory()); initiator.start(); TestVenue.await(() -> Session.lookupSession(TRADING).isLoggedOn()); return initiator; }
+    /** The engine checks each message against its dictionary, and passes on none that fails. */
+    static SocketInitiator connect(ClusterFolder folder, Credential key, BlockingQueue<Message> heard)
+            throws Exception {
+        SessionSettings settings = settings(folder, key, "");
+        ApplicationAdapter firm = new ApplicationAdapter() {
+            @Override
+            public void fromApp(Message message, SessionID session) {
+                if (session.equals(TRADING)) {
+                    heard.add(message);
+                }
+            }
+        };
+        SocketInitiator initiator = new SocketInitiator(
+                firm, new MemoryStoreFactory(), settings, new SLF4JLogFactory(settings), new DefaultMessageFactory());
+        initiator.start();
+        TestVenue.await(() -> Session.lookupSession(TRADING).isLoggedOn());
+        return initiator;
+    }
 
-/** Passes over messages until one has these fields. */
-static Message expect(BlockingQueue<Message> heard, String fields) throws InterruptedException { List<String[]> wanted = List.of(fields.split("\\|")).stream() .map(each -> each.split("=", 2)) .toList(); while (true) { Message message = heard.take(); if (wanted.stream() .allMatch(each -> field(message, Integer.parseInt(each[0])).equals(each[1]))) { return message; } } }
+    /** Passes over messages until one has these fields. */
+    static Message expect(BlockingQueue<Message> heard, String fields) throws InterruptedException {
+        List<String[]> wanted = List.of(fields.split("\\|")).stream()
+                .map(each -> each.split("=", 2))
+                .toList();
+        while (true) {
+            Message message = heard.take();
+            if (wanted.stream()
+                    .allMatch(each -> field(message, Integer.parseInt(each[0])).equals(each[1]))) {
+                return message;
+            }
+        }
+    }
 }

@@ -50,12 +50,16 @@ class QuotesTest {
         long taker = venue.newAccount();
         Socket own = web.stream("accounts=" + maker);
 
-        web.post("/v1/protects", body(pair, maker, "'quantity':'3','window_ms':60000")).is(200, "{'action':'protect'}");
-        own.send(body(pair, maker, "'op':'quote','bids':[['8','1'],['9','2']],'asks':[['11','2'],['12','2'],['13','2']]"));
+        web.post("/v1/protects", body(pair, maker, "'quantity':'3','window_ms':60000"))
+                .is(200, "{'action':'protect'}");
+        own.send(body(
+                pair, maker, "'op':'quote','bids':[['8','1'],['9','2']],'asks':[['11','2'],['12','2'],['13','2']]"));
         own.awaitReport("{'event':'accepted','action':'quote','locked':'26','locked_base':'6'}");
         own.awaitReport("{'event':'resting','side':'sell','level_price':'13','quantity':'2'}");
         awaitDepth(pair, 2, 3);
-        assertThat(schemas.check(web.get("/v1/orders?account=" + maker).body(), "Orders").path("orders")).hasSize(5);
+        assertThat(schemas.check(web.get("/v1/orders?account=" + maker).body(), "Orders")
+                        .path("orders"))
+                .hasSize(5);
 
         web.post("/v1/orders", body(pair, taker, "'side':'buy','price':'13','quantity':'6','tif':'ioc'"));
         own.awaitReport("{'event':'fill','level_price':'12','quantity':'2','pair_seq':3}");
@@ -73,13 +77,18 @@ class QuotesTest {
         long maker = venue.newAccount();
         web.post("/v1/quotes", body(one, maker, "'bids':[['8','1']]"));
         web.post("/v1/quotes", body(one, maker, "'bids':[[8,1]]")).is(400, "{'error':'malformed'}");
-        web.post("/v1/protects", body(one, maker, "'quantity':'0.00001','window_ms':5")).is(422, "{'reason':'off_lot'}");
+        web.post("/v1/protects", body(one, maker, "'quantity':'0.00001','window_ms':5"))
+                .is(422, "{'reason':'off_lot'}");
         awaitDepth(one, 1, 0);
 
-        String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]")).toString();
-        assertThat(schemas.check(web.post("/v1/mass-quotes", both).body(), "Reports").path("reports")).hasSize(2);
+        String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
+                .toString();
+        assertThat(schemas.check(web.post("/v1/mass-quotes", both).body(), "Reports")
+                        .path("reports"))
+                .hasSize(2);
 
-        web.get("/v1/status?account=" + maker + "&client_order_id=" + lastId).is(200, "{'state':'done','reason':'off_tick'}");
+        web.get("/v1/status?account=" + maker + "&client_order_id=" + lastId)
+                .is(200, "{'state':'done','reason':'off_tick'}");
         awaitDepth(one, 0, 0);
         awaitDepth(other, 0, 1);
     }
@@ -100,7 +109,8 @@ class QuotesTest {
             quote.setInt(9005, 60_000);
             Session.sendToTarget(quote, TRADING);
             expect(heard, "35=8|150=4|37=7.B.999|11=7|58=would_cross");
-            assertThat(field(expect(heard, "35=AI|117=7|297=0|55=" + pair.name()), 58)).endsWith("locked_base=3.2");
+            assertThat(field(expect(heard, "35=AI|117=7|297=0|55=" + pair.name()), 58))
+                    .endsWith("locked_base=3.2");
             awaitDepth(other, Ladder.MAX_LEVELS, Ladder.MAX_LEVELS);
 
             web.post("/v1/orders", body(pair, taker, "'side':'sell','price':'1','quantity':'3','tif':'ioc'"));
@@ -113,7 +123,8 @@ class QuotesTest {
             expect(heard, "150=I|37=7.S.1032|911=64|912=Y");
             QuickFix.send(TRADING, "35=Z|117=9|298=4|1=" + maker);
             expect(heard, "35=AI|117=9|297=1|55=" + other.name());
-            assertThat(venue.operator().openOrders(maker, Request.ALL_PAIRS).rows()).isEmpty();
+            assertThat(venue.operator().openOrders(maker, Request.ALL_PAIRS).rows())
+                    .isEmpty();
         } finally {
             initiator.stop(true);
         }
@@ -149,7 +160,9 @@ class QuotesTest {
     private void awaitDepth(Pair pair, int bids, int asks) throws InterruptedException {
         TestVenue.await(() -> {
             var depth = web.get("/v1/depth?pair=" + pair.name()).body();
-            return depth.has("bids") && depth.path("bids").size() == bids && depth.path("asks").size() == asks;
+            return depth.has("bids")
+                    && depth.path("bids").size() == bids
+                    && depth.path("asks").size() == asks;
         });
     }
 }

@@ -57,6 +57,7 @@ final class UpgradeSteps {
         roll(Version.NEW, "went forward again");
         // This release's tools can ask the processes nothing after the finalization.
         List<String> victims = oneOfEachKind();
+        stage.target.cluster().close();
         operate(List.of("upgrade", "finalize"));
         stage.target.upgradedTo(next);
         stage.injected("finalized the upgrade");

@@ -1,5 +1,6 @@
 package kestrel.cli;
 
+import kestrel.cli.host.SecretCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class Main {
                 InitCommand.class,
                 PackCommand.class,
                 CertifyCommand.class,
+SecretCommand.class,
                 ArchiveCommand.class,
                 NodeCommand.class,
                 StatusCommand.class,

@@ -57,6 +57,7 @@ public final class Doors implements AutoCloseable {
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
+private String presented = "";
     private @Nullable MarketData marketData;
 
     /**
@@ -237,8 +238,8 @@ public final class Doors implements AutoCloseable {
 
     /** Null if the cluster has no TLS. FIX engines often lack TLS 1.3, so 1.2 is allowed too. */
     synchronized @Nullable SslContext tls() {
-        String identity = tls == null ? site.identity() : null;
-        if (identity != null) {
+        String identity = site.identity();
+        if (identity != null && !identity.equals(presented)) {
             X509Certificate[] chain = Pem.certificates(identity);
             // Netty cannot use other keys with BoringSSL, or not over TLS 1.2.
             boolean isUsual =
@@ -249,6 +250,7 @@ public final class Doors implements AutoCloseable {
                         .trustManager(chain)
                         .protocols("TLSv1.3", "TLSv1.2")
                         .build();
+                presented = identity;
             } catch (SSLException e) {
                 throw new IllegalStateException("cannot set up TLS: " + e.getMessage(), e);
             }

@@ -1,5 +1,7 @@
 package kestrel.runtime;
 
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -82,19 +84,33 @@ public final class Pem {
     /** For a client of the JDK's that trusts only the text's certificates. */
     public static SSLContext trusting(String text) {
         try {
-            KeyStore store = KeyStore.getInstance("PKCS12");
-            store.load(null, null);
-            for (X509Certificate certificate : certificates(text)) {
-                store.setCertificateEntry("authority-" + store.size(), certificate);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-            trust.init(store);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, trustManagers(text), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("the JDK cannot set up TLS", e);
         }
+    }
+
+    /** Throws an {@link IllegalArgumentException} unless the chain is valid now, and leads to one of the authorities. */
+    public static void requireTrusted(String chain, String authorities) {
+        try {
+            // That is what TLS 1.3 calls every key exchange.
+            ((X509TrustManager) trustManagers(authorities)[0]).checkServerTrusted(certificates(chain), "UNKNOWN");
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    private static TrustManager[] trustManagers(String text) throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("PKCS12");
+        store.load(null, null);
+        for (X509Certificate certificate : certificates(text)) {
+            store.setCertificateEntry("authority-" + store.size(), certificate);
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        return trust.getTrustManagers();
     }
 
     private static List<byte[]> blocks(String text, String label) {

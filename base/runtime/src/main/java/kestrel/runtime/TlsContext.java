@@ -17,33 +17,47 @@ import org.jspecify.annotations.Nullable;
 final class TlsContext {
     private static final String PROTOCOL = "TLSv1.3";
 
-    private final SslContext dialling;
-    private final @Nullable SslContext listening;
+    private record Contexts(Tls.Pems pems, SslContext dialling, @Nullable SslContext listening) {}
+
+    private final Tls tls;
+    private Contexts contexts;
 
     TlsContext(Tls tls) {
+        this.tls = tls;
+        contexts = build(tls.pems().get());
+    }
+
+    private synchronized Contexts current() {
+        Tls.Pems pems = tls.pems().get();
+        if (!pems.equals(contexts.pems)) {
+            contexts = build(pems);
+        }
+        return contexts;
+    }
+
+    private static Contexts build(Tls.Pems pems) {
         try {
             SslContextBuilder client =
                     SslContextBuilder.forClient().protocols(PROTOCOL).endpointIdentificationAlgorithm("HTTPS");
-            if (tls.authority() != null) {
-                client.trustManager(Pem.certificates(tls.authority()));
+            if (pems.authority() != null) {
+                client.trustManager(Pem.certificates(pems.authority()));
             }
-            dialling = client.build();
-            listening = tls.identity() == null ? null : listening(tls.identity());
+            return new Contexts(pems, client.build(), pems.identity() == null ? null : listening(pems.identity()));
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot set up TLS: " + e.getMessage(), e);
         }
     }
 
     boolean canListen() {
-        return listening != null;
+        return current().listening != null;
     }
 
     SslHandler dial(ByteBufAllocator buffers, Address peer) {
-        return dialling.newHandler(buffers, peer.host(), peer.port());
+        return current().dialling.newHandler(buffers, peer.host(), peer.port());
     }
 
     SslHandler accept(ByteBufAllocator buffers) {
-        return new Accepted(Objects.requireNonNull(listening).newEngine(buffers));
+        return new Accepted(Objects.requireNonNull(current().listening).newEngine(buffers));
     }
 
     /** The listening end. */

@@ -60,6 +60,7 @@ public final class NodeCommand implements Runnable {
                 EventLoop.Options.defaults().withSpin(awaited && folder.file().spin()));
         loop.note(name + " starts as pid " + ProcessHandle.current().pid());
         warning.ifPresent(loop::note);
+        folder.watchCredentials(name, loop::note);
         if (isAloneOnHost(folder, name)) {
             loop.useWholeHost();
         }
@@ -84,8 +85,8 @@ public final class NodeCommand implements Runnable {
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {
             Monitor monitor = new Monitor(
-                    loop::post, () -> caretaker.addTo(node.vitals()), Monitor.PATIENCE, folder.certificatesEnd(name));
-            MetricsPort.open(metrics, folder.doorIdentity(name), monitor, loop::note);
+                    loop::post, () -> caretaker.addTo(node.vitals()), Monitor.PATIENCE, folder::certificatesEnd);
+            MetricsPort.open(metrics, () -> folder.doorIdentity(name), monitor, loop::note);
         }
         // Forty matching processes may be replaying together, and should not all set up their tuners together either.
         Duration delay = Duration.ofMillis(

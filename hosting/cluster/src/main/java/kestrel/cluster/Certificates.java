@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import kestrel.platform.Tls;
+import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,30 @@ final class Certificates {
 
     Certificates(Path folder) {
         this.folder = folder;
+    }
+
+    /** All that a host's processes use, as PEM, and when the first of them ends. */
+    record OfHost(Tls.Pems links, String doors, Instant end) {
+        /** Leaves the keys out. */
+        @Override
+        public String toString() {
+            return "certificates until " + end;
+        }
+    }
+
+    OfHost ofHost(String host) {
+        return new OfHost(new Tls.Pems(authority(), identity(host)), doorIdentity(host), firstEnd(host));
+    }
+
+    /** For a process that is running, which must not give up a certificate that works for one that its peers would refuse. */
+    OfHost renewed(String host) {
+        OfHost next = ofHost(host);
+        try {
+            Pem.requireTrusted(requireNonNull(next.links.identity()), requireNonNull(next.links.authority()));
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(hostFile(host) + " is not valid by " + AUTHORITY + ": " + e.getMessage(), e);
+        }
+        return next;
     }
 
     String authority() {

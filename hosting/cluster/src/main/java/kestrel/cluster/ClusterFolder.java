@@ -1,5 +1,8 @@
 package kestrel.cluster;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.pipeline.spec.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +44,18 @@ public final class ClusterFolder {
 
     private final Path path;
     private volatile ClusterFile file;
+
+    // Only in the JVM of a process.
+    private volatile @Nullable CredentialWatch<Secrets> secrets;
+    private volatile @Nullable CredentialWatch<Certificates.OfHost> ownCertificates;
+
+    /** Not a lambda, since equal settings share one TLS context. */
+    private record ForLinks(Supplier<Certificates.OfHost> certificates) implements Supplier<Tls.Pems> {
+        @Override
+        public Tls.Pems get() {
+            return certificates.get().links();
+        }
+    }
 
     ClusterFolder(Path path, ClusterFile file) {
         this.path = path.toAbsolutePath().normalize();
@@ -85,6 +100,22 @@ public final class ClusterFolder {
     /** What a tool on this machine needs in order to join the cluster. */
     public ClusterSpec spec() {
         return spec(null);
+    }
+
+    /** For the JVM that runs this process, before it starts: from now on, changes of the secret and certificates take effect. */
+    public void watchCredentials(String name, Consumer<String> notes) {
+        SecretFile secretFile = SecretFile.of(this);
+        var secretWatch = new CredentialWatch<>("the cluster's secret", List.of(secretFile.path()), secretFile::read, secretFile::readAfter);
+        secrets = secretWatch;
+        List<CredentialWatch<?>> watches = new ArrayList<>(List.of(secretWatch));
+        if (file.tls()) {
+            String host = member(name).address().host();
+            Certificates all = certificates();
+            var certificateWatch = new CredentialWatch<>("its certificates", all.filesOf(host), () -> all.ofHost(host), _ -> all.renewed(host));
+            ownCertificates = certificateWatch;
+            watches.add(certificateWatch);
+        }
+        CredentialWatch.start(watches, notes);
     }
 
     /** Gives hosts of the cluster new keys and certificates, and returns their files. */
@@ -234,19 +265,22 @@ public final class ClusterFolder {
         Collections.rotate(gateways, -index);
         gateways.addAll(otherSite);
         ClientOptions options = new ClientOptions(gateways, key.id(), key.secret());
-        options = file.tls() ? options.trust(certificates().authority()) : options.plaintext();
+        options = file.tls() ? options.trust(Objects.requireNonNull(tls(null).authority())) : options.plaintext();
         int crowding = ThisMachine.crowding(file);
         return crowding == 1 ? options : options.silence(SILENCE_PER_CROWDING.multipliedBy(crowding));
     }
 
     /** What a process presents on its {@link ProcessSpec#endpoints}, as PEM, or null if the cluster has no TLS. */
     public @Nullable String doorIdentity(String name) {
+        var watched = ownCertificates;
+        if (watched != null) { return watched.get().doors(); }
         return file.tls() ? certificates().doorIdentity(member(name).address().host()) : null;
     }
 
-    /** When the first certificate ends that a process needs, or null if the cluster has no TLS. */
-    public @Nullable Instant certificatesEnd(String name) {
-        return file.tls() ? certificates().firstEnd(member(name).address().host()) : null;
+    /** When the first certificate ends that this JVM's process uses, or null if it uses none. */
+    public @Nullable Instant certificatesEnd() {
+        var watched = ownCertificates;
+        return watched == null ? null : watched.get().end();
     }
 
     /** The URL of an HTTP endpoint, with no final slash. */
@@ -296,16 +330,17 @@ public final class ClusterFolder {
     }
 
     private ClusterSpec spec(@Nullable ProcessSpec listener) {
-        Tls tls = null;
-        if (file.tls()) {
-            tls = new Tls(
-                    certificates().authority(),
-                    listener == null
-                            ? null
-                            : certificates().identity(listener.address().host()));
-        }
+        Supplier<Secrets> watched = secrets;
         return new ClusterSpec(
-                file.id(), credential("cluster").secret(), members(), ThisMachine.tune(file, listener), tls);
+                file.id(), watched == null ? SecretFile.of(this).read() : watched, members(), ThisMachine.tune(file, listener), file.tls() ? tls(listener) : null);
+    }
+
+    private Tls tls(@Nullable ProcessSpec listener) {
+        var watched = ownCertificates;
+        if (watched != null) {
+            return new Tls(new ForLinks(watched));
+        }
+        return new Tls(certificates().authority(), listener == null ? null : certificates().identity(listener.address().host()));
     }
 
     /** Clients may know a gateway's host by another name. */

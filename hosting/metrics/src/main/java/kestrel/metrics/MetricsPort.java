@@ -1,5 +1,6 @@
 package kestrel.metrics;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -18,7 +19,7 @@ public final class MetricsPort implements AutoCloseable {
     private static final long RETRY_NANOS = 1_000_000_000;
 
     private final Address address;
-    private final @Nullable String identity;
+    private final Supplier<@Nullable String> identity;
     private final Monitor monitor;
     private final Consumer<String> notes;
     private final CompletableFuture<Integer> bound = new CompletableFuture<>();
@@ -27,7 +28,7 @@ public final class MetricsPort implements AutoCloseable {
     private @Nullable Visits visits;
     private boolean failing;
 
-    private MetricsPort(Address address, @Nullable String identity, Monitor monitor, Consumer<String> notes) {
+    private MetricsPort(Address address, Supplier<@Nullable String> identity, Monitor monitor, Consumer<String> notes) {
         this.address = address;
         this.identity = identity;
         this.monitor = monitor;
@@ -40,7 +41,7 @@ public final class MetricsPort implements AutoCloseable {
      * @param identity the certificates and key as PEM, or null for no TLS
      */
     public static MetricsPort open(
-            Address address, @Nullable String identity, Monitor monitor, Consumer<String> notes) {
+            Address address, Supplier<@Nullable String> identity, Monitor monitor, Consumer<String> notes) {
         MetricsPort port = new MetricsPort(address, identity, monitor, notes);
         Thread.ofPlatform().name("metrics").daemon().start(port::listen);
         return port;

@@ -28,11 +28,11 @@ public final class Monitor {
     private final Executor loop;
     private final Supplier<Vitals> source;
     private final Duration patience;
-    private final @Nullable Instant certificatesEnd;
+    private final Supplier<@Nullable Instant> certificatesEnd;
     private @Nullable CompletableFuture<Vitals> asked;
 
     /** The source is called only through {@code loop}. */
-    public Monitor(Executor loop, Supplier<Vitals> source, Duration patience, @Nullable Instant certificatesEnd) {
+    public Monitor(Executor loop, Supplier<Vitals> source, Duration patience, Supplier<@Nullable Instant> certificatesEnd) {
         this.loop = loop;
         this.source = source;
         this.patience = patience;
@@ -41,7 +41,7 @@ public final class Monitor {
 
     Page get(String path) throws IOException {
         return switch (path) {
-            case "/metrics" -> new Page(200, Exposition.CONTENT_TYPE, Exposition.of(vitals(), certificatesEnd));
+            case "/metrics" -> new Page(200, Exposition.CONTENT_TYPE, Exposition.of(vitals(), certificatesEnd.get()));
             case "/health" -> vitals() == null ? stuck() : Page.text(200, "ok");
             case "/ready" -> readiness(vitals());
             default -> Page.text(404, "this port serves /metrics, /health and /ready");

@@ -1,5 +1,6 @@
 package kestrel.metrics;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -32,13 +33,14 @@ final class Visits {
     private static final Pattern REQUEST = Pattern.compile("([A-Z]+) (/[^ ?]*)\\S* HTTP/1\\.[01]\r?\n");
 
     private final Monitor monitor;
-    private final @Nullable String identity;
+    private final Supplier<@Nullable String> identity;
     private final Deque<Socket> open = new ArrayDeque<>();
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("metrics-", 0).daemon().factory());
     private @Nullable SSLSocketFactory tls;
+private String presented = "";
 
-    Visits(Monitor monitor, @Nullable String identity) {
+    Visits(Monitor monitor, Supplier<@Nullable String> identity) {
         this.monitor = monitor;
         this.identity = identity;
     }
@@ -58,8 +60,9 @@ final class Visits {
     }
 
     private void serve(Socket plain) {
+        String pem = identity.get();
         try (plain;
-                Socket socket = identity == null ? plain : tls(identity).createSocket(plain, null, true)) {
+                Socket socket = pem == null ? plain : tls(pem).createSocket(plain, null, true)) {
             socket.setSoTimeout(SILENCE_MILLIS);
             String head = readHead(new BufferedInputStream(socket.getInputStream(), 1024));
             write(answer(head), !head.startsWith("HEAD "), new BufferedOutputStream(socket.getOutputStream()));
@@ -101,7 +104,7 @@ final class Visits {
     }
 
     private synchronized SSLSocketFactory tls(String pem) throws IOException {
-        if (tls == null) {
+        if (tls == null || !pem.equals(presented)) {
             try {
                 KeyStore store = KeyStore.getInstance("JKS");
                 store.load(null, null);
@@ -111,6 +114,7 @@ final class Visits {
                 SSLContext context = SSLContext.getInstance("TLS");
                 context.init(keys.getKeyManagers(), new TrustManager[0], null);
                 tls = context.getSocketFactory();
+presented = pem;
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException("cannot set up TLS for metrics: " + e.getMessage(), e);
             }

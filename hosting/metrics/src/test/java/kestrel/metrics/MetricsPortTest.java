@@ -98,8 +98,8 @@ class MetricsPortTest {
     }
 
     private MetricsPort open(int port, Executor loop) {
-        Monitor monitor = new Monitor(loop, () -> vitals, Duration.ofMillis(10), null);
-        return MetricsPort.open(new Address("127.0.0.1", port), null, monitor, notes::add);
+        Monitor monitor = new Monitor(loop, () -> vitals, Duration.ofMillis(10), () -> null);
+        return MetricsPort.open(new Address("127.0.0.1", port), () -> null, monitor, notes::add);
     }
 
     private static String get(MetricsPort port, String path) throws IOException {

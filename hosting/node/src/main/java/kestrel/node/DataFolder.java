@@ -40,7 +40,7 @@ final class DataFolder {
         this.filedHistory = filedHistory;
         long era = filedHistory != History.UNKNOWN
                 ? filedHistory
-                : HexFormat.fromHexDigitsToLong(Key.hash(MARK + " " + spec.secret()), 0, 2 * Long.BYTES);
+                : spec.secret().get().era();
         top = new Folder(disk, "", spec.id(), HistoryTags.of(era));
     }
 

@@ -17,12 +17,16 @@ final class Handshake {
     /** Of the handshake itself. Raising it makes an upgrade a full stop, so a new message needs a {@link VersionRange} instead. */
     private static final int VERSION = 5;
 
+    private static final int SIGNATURE_BYTES = 32;
+
     private final ClusterSpec spec;
     private final RandomGenerator random;
     private final Encoder transcript = new Encoder();
     private final VersionRange own;
     private VersionRange peers;
     private String dialer = "";
+    private String peersSide = "";
+    private byte[] peersSignatures = {};
 
     Handshake(ClusterSpec spec, VersionRange own, RandomGenerator random) {
         this.own = own;
@@ -87,16 +91,47 @@ final class Handshake {
         return out.i64(random.nextLong()).i64(random.nextLong());
     }
 
-    private void expect(String side, byte[] signature) {
-        if (!MessageDigest.isEqual(sign(side), signature)) {
+    /** For an open link, once this end's secrets have changed. */
+    Encoder proveAgain() {
+        return new Encoder().blob(sign(peersSide.equals("dial") ? "accept" : "dial"));
+    }
+
+    void onProvedAgain(Decoder proof) {
+        peersSignatures = proof.blob();
+    }
+
+    /** Whether the other end has proved one of the secrets that this end has now. */
+    boolean sharesSecret() {
+        for (String secret : spec.secret().get().all()) {
+            byte[] right = sign(peersSide, secret);
+            for (int at = 0; at + SIGNATURE_BYTES <= peersSignatures.length; at += SIGNATURE_BYTES) {
+                if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void expect(String side, byte[] signatures) {
+        peersSide = side;
+        peersSignatures = signatures;
+        if (!sharesSecret()) {
             throw new MalformedException("it does not know the cluster's secret");
         }
     }
 
-    private byte[] sign(String side) {
+    /** With each secret in turn. */
+    private Encoder sign(String side) {
+        Encoder signatures = new Encoder();
+        spec.secret().get().all().forEach(secret -> signatures.raw(sign(side, secret), 0, SIGNATURE_BYTES));
+        return signatures;
+    }
+
+    private byte[] sign(String side, String secret) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(spec.secret().getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
+            mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
             return mac.doFinal(new Encoder().text(side).raw(transcript).toArray());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has HMAC-SHA256", e);

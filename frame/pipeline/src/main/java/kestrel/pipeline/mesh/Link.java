@@ -204,6 +204,20 @@ public final class Link {
         }
     }
 
+    /** The link outlives a change of the cluster's secret only if both ends know the new one. */
+    void onSecretsChanged() {
+        if (handshake != null && open && handshake.sharesSecret()) {
+            begin(MessageType.PROVE_AGAIN).raw(handshake.proveAgain());
+            send();
+        } else if (handshake != null) {
+            close();
+        }
+    }
+
+    void onProvedAgain(Decoder proof) {
+        Objects.requireNonNull(handshake).onProvedAgain(proof);
+    }
+
     private void shakeHands(Handshake steps, Connection to) {
         try {
             if (address != null) {
@@ -227,7 +241,6 @@ public final class Link {
             close();
             return;
         }
-        handshake = null;
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
         open = true;
         generation++;

@@ -1,5 +1,6 @@
 package kestrel.pipeline.mesh;
 
+import kestrel.pipeline.spec.Secrets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ public final class Mesh implements Agent {
     private final Encoder outgoing = new Encoder(4096);
     private final List<String> ending = new ArrayList<>();
     private final Tunnels tunnels;
+    private Secrets secrets;
     private ClusterSpec filed;
     private ClusterSpec spec;
     private VersionRange versions = VersionRange.from(Rulebook.BASE);
@@ -72,10 +74,12 @@ public final class Mesh implements Agent {
         network = spec.tls() == null ? platform.network() : platform.network().secured(spec.tls());
         this.spec = spec;
         filed = spec;
+        secrets = spec.secret().get();
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
         platform.network().paceFor(spec.partitions());
+        on(MessageType.PROVE_AGAIN, Link::onProvedAgain);
         on(MessageType.ENDING, (_, message) -> hangUpOn(message.text()));
         onCall(MessageType.ECHO, (_, answer) -> answer.accept(new Encoder(0)));
     }
@@ -259,6 +263,7 @@ public final class Mesh implements Agent {
         }
         if (nowNanos >= tickAt) {
             tickAt = nowNanos + tickNanos(timeoutNanos);
+            followSecrets();
             for (int i = 0; i < links.size(); i++) {
                 links.get(i).tick(nowNanos, timeoutNanos);
             }
@@ -271,6 +276,14 @@ public final class Mesh implements Agent {
         links.stream().filter(link -> ending.contains(link.peer())).toList().forEach(Link::close);
         ending.clear();
         return nowNanos;
+    }
+
+    private void followSecrets() {
+        Secrets now = spec.secret().get();
+        if (!now.equals(secrets)) {
+            secrets = now;
+            List.copyOf(links).forEach(Link::onSecretsChanged);
+        }
     }
 
     /** Ends every connection, and dials again. No message handler may call it. */

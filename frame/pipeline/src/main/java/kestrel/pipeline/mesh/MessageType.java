@@ -128,5 +128,7 @@ public enum MessageType {
     /** Asks a funds member to take on, detach or promote a standby. */
     CHANGE_SITES,
     /** From a funds member to those that watch it: the venue has moved to its other site. */
-    SITE_ENDED
+    SITE_ENDED,
+    /** The sender's secrets have changed, and it signs the link's handshake with those that it has now. */
+    PROVE_AGAIN
 }

@@ -1,5 +1,6 @@
 package kestrel.pipeline.spec;
 
+import java.util.function.Supplier;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * What a process must know before it can reach the funds log: who the others are, and the secret that they share.
  *
  * @param id stamped on every file, so that another cluster's folder is noticed
+ * @param secret it may change while a process runs
  * @param tls null if connections are not encrypted
  */
 public record ClusterSpec(
         long id,
-        String secret,
+        Supplier<Secrets> secret,
         List<ProcessSpec> processes,
         Tuning tuning,
         @Nullable Tls tls) {
@@ -42,6 +44,10 @@ public record ClusterSpec(
 
     /** A cluster whose connections are not encrypted. */
     public ClusterSpec(long id, String secret, List<ProcessSpec> processes, Tuning tuning) {
+        this(id, Secrets.first(secret), processes, tuning);
+    }
+
+    public ClusterSpec(long id, Supplier<Secrets> secret, List<ProcessSpec> processes, Tuning tuning) {
         this(id, secret, processes, tuning, null);
     }
 
@@ -75,6 +81,10 @@ public record ClusterSpec(
             }
         }
         return new ClusterSpec(id, secret, List.copyOf(byName.values()), tuning, tls);
+    }
+
+    public ClusterSpec with(Secrets others) {
+        return new ClusterSpec(id, others, processes, tuning, tls);
     }
 
     public boolean hasAll(List<String> names) {

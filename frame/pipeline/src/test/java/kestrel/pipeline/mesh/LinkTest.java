@@ -1,5 +1,9 @@
 package kestrel.pipeline.mesh;
 
+import java.util.function.Supplier;
+import kestrel.pipeline.spec.Secrets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +45,32 @@ class LinkTest {
     @Test
     void refusesAWrongSecret() {
         assertRefused(Rig.spec(1, "guess"), "does not know the cluster's secret");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLinkOutlivesItsSecretOnlyIfBothEndsHaveTheNext(boolean dialerHasIt) {
+        Secrets old = Rig.spec().secret().get();
+        Secrets[] acceptors = {old};
+        Secrets[] dialers = {old};
+        rig.world.host("a").kill();
+        rig.world.host("a").start(platform -> new Mesh(platform, knowing(() -> acceptors[0]), "a")).listen();
+        Link link = dial(knowing(() -> dialers[0]));
+        rig.await(link::isOpen);
+        rig.runMillis(100);
+
+        acceptors[0] = new Secrets("next", old.newest(), old.origin());
+        dialers[0] = dialerHasIt ? acceptors[0] : old;
+        rig.runMillis(500);
+        acceptors[0] = new Secrets("next", null, old.origin());
+        rig.runMillis(500);
+
+        assertThat(link.isOpen()).isEqualTo(dialerHasIt);
+        assertThat(link.generation()).isEqualTo(1);
+    }
+
+    private static ClusterSpec knowing(Supplier<Secrets> secrets) {
+        return new ClusterSpec(Rig.spec().id(), secrets, Rig.spec().processes(), Rig.spec().tuning());
     }
 
     @Test

@@ -62,7 +62,7 @@ public final class Fleet implements Generators {
         this.plan = plan;
         this.origin = origin;
         threadsEach = plan.threads() / fleet.generators();
-        members = gather(fleet, target.folder().spec().secret());
+        members = gather(fleet, target.folder().spec().secret().get().newest());
         members.forEach(Member::start);
         ClientOptions options = target.clientOptions().apply(0).accounts(Accounts.none());
         loop = LoopThread.start("director", EventLoop.Options.defaults(), platform -> {

@@ -55,7 +55,7 @@ public final class Generator {
     /** Waits for the director to listen, and serves one run. */
     public static void serve(Target target, Address director) {
         Generator generator = new Generator(target.listing(), target.clientOptions(), target.entrance(Door.BINARY));
-        String secret = target.folder().spec().secret();
+        String secret = target.folder().spec().secret().get().newest();
         String name = UUID.randomUUID().toString();
         try (Line control = dial(director, secret, name);
                 Line record = dial(director, secret, name)) {

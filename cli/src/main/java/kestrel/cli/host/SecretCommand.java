@@ -1,0 +1,84 @@
+package kestrel.cli.host;
+
+import java.time.Duration;
+import java.util.List;
+import kestrel.audit.Patience;
+import kestrel.audit.RemoteCluster;
+import kestrel.cli.options.DirOption;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.SecretFile;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Secrets;
+import kestrel.protocol.Encoder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "secret",
+        description = "Changes the cluster's secret in two steps, while it runs.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {SecretCommand.Add.class, SecretCommand.Retire.class})
+public final class SecretCommand {
+    /** Processes look at the file every second. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private SecretCommand() {}
+
+    @Command(name = "add", description = "Makes a new secret, which holds beside the old one.")
+    static final class Add implements Runnable {
+        @Mixin
+        DirOption dir = new DirOption();
+
+        @Override
+        public void run() {
+            SecretFile file = SecretFile.of(dir.open());
+            file.add();
+            System.out.println("copy " + file.path() + " to every host, and then run kestrel secret retire");
+        }
+    }
+
+    @Command(name = "retire", description = "Drops the old secret, once every process has the new one.")
+    static final class Retire implements Runnable {
+        @Mixin
+        DirOption dir = new DirOption();
+
+        @Option(names = "--without", paramLabel = "NAME", split = ",", description = "Processes that are down, and need not answer.")
+        List<String> without = List.of();
+
+        @Override
+        public void run() {
+            ClusterFolder folder = dir.open();
+            SecretFile file = SecretFile.of(folder);
+            Secrets both = file.read();
+            if (both.previous() == null) {
+                throw new CommandException("there is only one secret; run kestrel secret add first");
+            }
+            Secrets newest = new Secrets(both.newest(), null, both.origin());
+            requireKnown(folder.spec().with(newest));
+            file.write(newest);
+            System.out.println("copy " + file.path() + " to every host; each then refuses the old secret");
+        }
+
+        private void requireKnown(ClusterSpec spec) {
+            try (RemoteCluster remote = new RemoteCluster(spec)) {
+                Patience patience = new Patience(PATIENCE);
+                List<String> silent;
+                do {
+                    silent = remote.inspect(inspector -> inspector.spec().processes()).stream()
+                            .map(ProcessSpec::name)
+                            .filter(name -> !without.contains(name)
+                                    && remote.call(name, MessageType.ECHO, new Encoder(), _ -> name).isEmpty())
+                            .toList();
+                } while (!silent.isEmpty() && patience.waitMore(silent));
+                if (!silent.isEmpty()) {
+                    throw new CommandException("these do not answer to the new secret: " + String.join(",", silent)
+                            + "; copy the file to their hosts, or name those that are down with --without");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** What some files of credentials hold, read again when they change. Files that cannot be used change nothing. */
+final class CredentialWatch<T> implements Supplier<T> {
+    private static final long POLL_NANOS = 1_000_000_000;
+
+    private final String name;
+    private final List<Path> files;
+    private final UnaryOperator<T> reload;
+    private volatile T value;
+    private List<String> contents;
+
+    /** {@code reload} is given what is in use, and throws a {@link CommandException} if the files cannot take its place. */
+    CredentialWatch(String name, List<Path> files, Supplier<T> load, UnaryOperator<T> reload) {
+        this.name = name;
+        this.files = files;
+        this.reload = reload;
+        contents = contents();
+        value = load.get();
+    }
+
+    /** For as long as the JVM runs. */
+    static void start(List<CredentialWatch<?>> watches, Consumer<String> notes) {
+        Thread.ofPlatform().name("credentials").daemon().start(() -> {
+            while (true) {
+                LockSupport.parkNanos(POLL_NANOS);
+                watches.forEach(watch -> watch.poll(notes));
+            }
+        });
+    }
+
+    @Override
+    public T get() {
+        return value;
+    }
+
+    private void poll(Consumer<String> notes) {
+        List<String> now = contents();
+        if (now.equals(contents)) {
+            return;
+        }
+        contents = now;
+        try {
+            value = reload.apply(value);
+            notes.accept("has reloaded " + name);
+        } catch (CommandException e) {
+            notes.accept("has not reloaded " + name + ": " + e.getMessage());
+        }
+    }
+
+    private List<String> contents() {
+        return files.stream().map(CredentialWatch::contents).toList();
+    }
+
+    private static String contents(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            // The reload says why, if the file is needed.
+            return "";
+        }
+    }
+}

@@ -1,5 +1,8 @@
 package kestrel.simulator;
 
+import java.util.EnumMap;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LevelList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +61,9 @@ final class Hindsight {
 
     /** For each shard, how far its log has stood in for reports. */
     private final Map<Integer, Long> filledTo = new HashMap<>();
+
+    /** Of the two orders in the last trade. The record of a level that has filled lacks its price. */
+    private final Map<Side, Long> lastLimits = new EnumMap<>(Side.class);
 
     /** Of the entry that is being replayed. */
     private long entryMicros;
@@ -186,6 +192,8 @@ final class Hindsight {
                 fill(result.trade.makerAccount, result.trade.makerOrder, true);
             } else if (kind == LaneRecord.PHASE) {
                 evidence.judge(new Notice.PhaseChanged(entryMicros, result.phase()));
+            } else if (kind == LaneRecord.LADDER) {
+                replay(result.ladder);
             } else if (kind != LaneRecord.REQUEST) {
                 if (kind != LaneRecord.PROMPT) {
                     restOrEnd(kind);
@@ -200,6 +208,40 @@ final class Hindsight {
                 });
             }
         }
+    }
+
+    private void replay(LadderChange change) {
+        Removal removal = result.request.action == Action.REMOVE ? result.request.removal : null;
+        if (change.cause == LadderChange.Cause.TRIP) {
+            removal = Removal.PROTECTION;
+            judgeIfOwn(event(Event.PULLED, change, 0));
+        }
+        for (LevelList level = change.ended.rewind(); level.next(); ) {
+            Report done = event(Event.DONE, change, level);
+            done.removal = removal;
+            judgeIfOwn(done);
+        }
+        for (LevelList level = change.standing.rewind(); change.cause == LadderChange.Cause.QUOTE && level.next(); ) {
+            judgeIfOwn(event(Event.RESTING, change, level));
+        }
+    }
+
+    private Report event(Event event, LadderChange change, LevelList level) {
+        Report report = event(event, change, level.quoteId);
+        report.level = true;
+        report.side = level.side;
+        report.levelPrice = level.price;
+        report.price = level.price;
+        report.quantity = level.open();
+        report.outcome = level.outcome;
+        return report;
+    }
+
+    private Report event(Event event, LadderChange change, long id) {
+        Report report = new Report().start(event, change.account, id, change.pair);
+        report.pairSeq = change.pairSeq;
+        report.timeMicros = entryMicros;
+        return report;
     }
 
     private void accept(Request request) {
@@ -221,6 +263,9 @@ final class Hindsight {
         fill.inUncross = result.trade.inUncross;
         fill.timeMicros = fill.inUncross ? result.trade.uncrossMicros : entryMicros;
         fill.fee = maker ? result.trade.makerFee : result.trade.takerFee;
+        fill.level = maker ? result.trade.makerIsLevel : result.trade.takerIsLevel;
+        fill.levelPrice = !fill.inUncross ? fill.price : maker ? result.trade.makerLimit : result.request.price;
+        lastLimits.put(maker ? side.opposite() : side, fill.levelPrice);
         judgeIfOwn(fill);
     }
 
@@ -230,6 +275,9 @@ final class Hindsight {
         report.price = result.request.price;
         report.quantity = result.quantity;
         report.outcome = result.outcome;
+        report.request = result.request;
+        report.level = event == Event.DONE && result.endsLevel();
+        report.levelPrice = lastLimits.getOrDefault(result.side, 0L);
         if (result.request.action == Action.REMOVE) {
             report.removal = result.request.removal;
         }

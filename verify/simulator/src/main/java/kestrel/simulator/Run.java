@@ -147,9 +147,6 @@ public final class Run {
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls.auctions());
         usesControls = controls.used();
-        if (controls.quotes()) { // The checker has no rules for quotes.
-            evidence.missedReports();
-        }
     }
 
     /** With zero machines, the seed picks a small number. */

@@ -1,5 +1,6 @@
 package kestrel.witness;
 
+import kestrel.checker.Level;
 import java.util.concurrent.CompletableFuture;
 import kestrel.checker.FinalState;
 import kestrel.client.BlockingClient;
@@ -72,6 +73,11 @@ public final class Closing {
     }
 
     private void openOrder(OpenOrder order) {
+        if (order.level()) {
+            Level level = new Level(Terms.of(order.side()), order.price(), order.quantity());
+            state.openLevel(order.account(), order.clientOrderId(), order.pair(), level);
+            return;
+        }
         state.openOrder(
                 order.account(),
                 order.clientOrderId(),

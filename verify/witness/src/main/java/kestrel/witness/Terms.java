@@ -1,5 +1,11 @@
 package kestrel.witness;
 
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Request;
+import java.util.ArrayList;
+import kestrel.checker.Level;
+import kestrel.checker.QuoteOutcome;
+import kestrel.protocol.Ladder;
 import java.util.List;
 import kestrel.checker.Breaker;
 import kestrel.checker.Guards;
@@ -99,6 +105,35 @@ public final class Terms {
         };
     }
 
+    static QuoteOutcome ofQuote(kestrel.protocol.Outcome outcome) {
+        return switch (outcome) {
+            case APPLIED -> QuoteOutcome.APPLIED;
+            case TOO_LATE -> QuoteOutcome.TOO_LATE;
+            case PROTECTION_TRIPPED -> QuoteOutcome.PROTECTION_TRIPPED;
+            case BAD_PRICE, BAD_QUANTITY, OFF_TICK, OFF_LOT, OVERFLOW, TOO_MANY_LEVELS, BAD_TIME, BAD_TIF -> QuoteOutcome.BAD_TERMS;
+            case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> QuoteOutcome.SIZE;
+            case STALE -> QuoteOutcome.STALE;
+            case INSUFFICIENT_FUNDS -> QuoteOutcome.INSUFFICIENT_FUNDS;
+            case TOO_MANY_ORDERS, RATE_LIMITED -> QuoteOutcome.KEY_LIMIT;
+            default -> throw new IllegalArgumentException("no quote ends as " + outcome);
+        };
+    }
+
+    static List<Level> levels(Request quote) {
+        if (Quotes.verdict(quote) != null) {
+            // Its sender found a level off the grid, which ticks and lots cannot express.
+            return List.of(new Level(Side.BUY, -1, -1));
+        }
+        Ladder ladder = Ladder.of(quote);
+        List<Level> levels = new ArrayList<>();
+        for (kestrel.protocol.Side side : kestrel.protocol.Side.values()) {
+            for (int i = 0; i < ladder.count(side); i++) {
+                levels.add(new Level(of(side), ladder.price(side, i), ladder.lots(side, i)));
+            }
+        }
+        return levels;
+    }
+
     static SelfTrade of(kestrel.protocol.SelfTrade choice) {
         return switch (choice) {
             case CANCEL_TAKER -> SelfTrade.CANCEL_TAKER;
@@ -113,7 +148,8 @@ public final class Terms {
             case MASS_CANCEL -> Removal.MASS_CANCEL;
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
-            case PROTECTION, OTHER -> throw new IllegalArgumentException("the checker has no removal " + cause);
+            case PROTECTION -> Removal.PROTECTION;
+case OTHER -> throw new IllegalArgumentException("a removal of a later release");
         };
     }
 
@@ -127,6 +163,8 @@ public final class Terms {
             case OVERTAKEN -> Rejection.OVERTAKEN;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> Rejection.SIZE;
             case PAIR_AUCTION -> Rejection.AUCTION;
+            case BAD_PRICE, BAD_QUANTITY, OFF_TICK, OFF_LOT, OVERFLOW, TOO_MANY_LEVELS, BAD_TIF -> Rejection.TERMS;
+            case PROTECTION_TRIPPED -> Rejection.PROTECTION_TRIPPED;
             default -> Rejection.OTHER;
         };
     }

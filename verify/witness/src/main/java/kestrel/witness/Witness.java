@@ -1,5 +1,11 @@
 package kestrel.witness;
 
+import kestrel.client.Event;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Side;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -26,7 +32,7 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
 
-/** Records one thread's clients in a {@link History}. Requests and reports cost no allocation. */
+/** Records one thread's clients in a {@link History}. Orders and reports cost no allocation. */
 public final class Witness {
     private final History history;
 
@@ -93,7 +99,8 @@ public final class Witness {
             }
             case MASS_CANCEL -> history.sentMassCancel(account, id, pair);
             case REMOVE -> throw new IllegalArgumentException("no client sends a removal");
-            case QUOTE, PROTECT -> throw new IllegalArgumentException("the checker has no rules for quotes");
+            case QUOTE -> history.sentQuote(account, id, pair, Quotes.number(request), Terms.levels(request));
+            case PROTECT -> history.sentProtect(account, id, pair, request.quantity, 1000 * request.get(OrderField.WINDOW_MILLIS));
             case CANCEL -> history.sentCancel(account, id, pair, request.target);
             case REPLACE -> history.sentReplace(account, id, pair, request.target, request.price, request.quantity);
         }
@@ -127,9 +134,12 @@ public final class Witness {
 
     public void heard(Report report) {
         history.venueTimeIs(report.timeMicros);
+        if (report.level) {
+            history.nextIsOfLevel(Terms.of(requireNonNull(report.side)), report.levelPrice);
+        }
         if (report.pair == Request.ALL_PAIRS && report.request != null && report.request.action == Action.MASS_CANCEL) {
             forAllPairs(pair -> heard(report, pair));
-        } else if (report.removal != null) {
+        } else if (report.removal != null && report.event == Event.DONE) {
             history.removed(
                     report.account,
                     report.clientOrderId,
@@ -180,12 +190,23 @@ public final class Witness {
                         report.tradeSeq,
                         report.maker ? Liquidity.MAKER : Liquidity.TAKER,
                         report.fee);
-            case DONE -> history.done(account, id, pair, report.pairSeq, Terms.of(requireNonNull(report.outcome)));
+            case DONE -> done(report, pair);
             // The checker will find the request unanswered.
             case UNKNOWN -> {}
             // The checker has it from whoever reversed the trade, as transfers.
             case REVERSAL -> {}
-            case PULLED -> throw new IllegalArgumentException("the checker has no rules for quotes");
+            case PULLED -> history.pulled(account, pair, report.pairSeq);
+        }
+    }
+
+    private void done(Report report, int pair) {
+        Request request = report.request;
+        Outcome outcome = requireNonNull(report.outcome);
+        if (report.level || request == null || (request.action != Action.QUOTE && request.action != Action.PROTECT)) {
+            history.done(report.account, report.clientOrderId, pair, report.pairSeq, Terms.of(outcome));
+        } else {
+            history.quoted(report.account, report.clientOrderId, pair, report.pairSeq, Terms.ofQuote(outcome),
+                    Quotes.locked(request, Side.BUY), Quotes.locked(request, Side.SELL));
         }
     }
 

@@ -81,7 +81,7 @@ public final class ArchiveCommand implements Runnable {
         if (options != null) {
             // The id alone would not do, since a restore keeps it. It does change the secret.
             String own = HexFormat.of().toHexDigits(folder.file().id()) + "-"
-                    + folder.spec().secret().get().bucketSuffix();
+                    + Key.hash(folder.spec().secret().get().origin()).substring(0, 8);
             place.use(spec(options, place.bucket().map(BucketSpec::prefix).orElse(own)));
             Progress.say("copy " + place.file() + " to every host; each process uses the bucket from its next start");
         }

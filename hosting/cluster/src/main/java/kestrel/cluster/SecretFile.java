@@ -17,7 +17,7 @@ public record SecretFile(Path path) {
             if (newest.isEmpty() || "".equals(previous)) {
                 throw new CommandException("a secret is empty");
             }
-            return new Secrets(newest, previous, toml.has("origin") ? toml.text("origin") : Secrets.first(newest).origin());
+            return new Secrets(newest, previous, toml.has("origin") ? toml.text("origin") : newest);
         });
     }
 

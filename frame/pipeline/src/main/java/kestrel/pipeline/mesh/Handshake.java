@@ -1,5 +1,6 @@
 package kestrel.pipeline.mesh;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

@@ -1,6 +1,5 @@
 package kestrel.cli;
 
-import kestrel.cli.host.SecretCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +16,7 @@ import kestrel.cli.host.PackCommand;
 import kestrel.cli.host.PartitionCommand;
 import kestrel.cli.host.ProcessCommand;
 import kestrel.cli.host.RestartCommands;
+import kestrel.cli.host.SecretCommand;
 import kestrel.cli.host.ShardCommand;
 import kestrel.cli.host.StandbyCommand;
 import kestrel.cli.host.StatusCommand;
@@ -84,7 +84,7 @@ public final class Main {
                 InitCommand.class,
                 PackCommand.class,
                 CertifyCommand.class,
-SecretCommand.class,
+                SecretCommand.class,
                 ArchiveCommand.class,
                 NodeCommand.class,
                 StatusCommand.class,

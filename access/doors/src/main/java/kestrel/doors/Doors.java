@@ -57,7 +57,7 @@ public final class Doors implements AutoCloseable {
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
     private @Nullable SslContext tls;
-private String presented = "";
+    private String presented = "";
     private @Nullable MarketData marketData;
 
     /**

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class TlsContext {
     private static final String PROTOCOL = "TLSv1.3";
 
-    private record Contexts(Tls.Pems pems, SslContext dialling, @Nullable SslContext listening) {}
+    private record Contexts(
+            Tls.Pems pems, SslContext dialling, @Nullable SslContext listening) {}
 
     private final Tls tls;
     private Contexts contexts;

@@ -46,7 +46,11 @@ public final class SecretCommand {
         @Mixin
         DirOption dir = new DirOption();
 
-        @Option(names = "--without", paramLabel = "NAME", split = ",", description = "Processes that are down, and need not answer.")
+        @Option(
+                names = "--without",
+                paramLabel = "NAME",
+                split = ",",
+                description = "Processes that are down, and need not answer.")
         List<String> without = List.of();
 
         @Override
@@ -71,7 +75,8 @@ public final class SecretCommand {
                     silent = remote.inspect(inspector -> inspector.spec().processes()).stream()
                             .map(ProcessSpec::name)
                             .filter(name -> !without.contains(name)
-                                    && remote.call(name, MessageType.ECHO, new Encoder(), _ -> name).isEmpty())
+                                    && remote.call(name, MessageType.ECHO, new Encoder(), _ -> name)
+                                            .isEmpty())
                             .toList();
                 } while (!silent.isEmpty() && patience.waitMore(silent));
                 if (!silent.isEmpty()) {

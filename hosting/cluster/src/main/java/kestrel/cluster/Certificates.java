@@ -1,7 +1,7 @@
 package kestrel.cluster;
 
-import kestrel.platform.Tls;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import kestrel.platform.Tls;
 import kestrel.runtime.Pem;
 
 /** The TLS files among a cluster's credentials. */

@@ -1,8 +1,5 @@
 package kestrel.cluster;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import kestrel.pipeline.spec.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ailment.Ailing;
@@ -24,6 +23,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
@@ -105,13 +105,15 @@ public final class ClusterFolder {
     /** For the JVM that runs this process, before it starts: from now on, changes of the secret and certificates take effect. */
     public void watchCredentials(String name, Consumer<String> notes) {
         SecretFile secretFile = SecretFile.of(this);
-        var secretWatch = new CredentialWatch<>("the cluster's secret", List.of(secretFile.path()), secretFile::read, secretFile::readAfter);
+        var secretWatch = new CredentialWatch<>(
+                "the cluster's secret", List.of(secretFile.path()), secretFile::read, secretFile::readAfter);
         secrets = secretWatch;
         List<CredentialWatch<?>> watches = new ArrayList<>(List.of(secretWatch));
         if (file.tls()) {
             String host = member(name).address().host();
             Certificates all = certificates();
-            var certificateWatch = new CredentialWatch<>("its certificates", all.filesOf(host), () -> all.ofHost(host), _ -> all.renewed(host));
+            var certificateWatch = new CredentialWatch<>(
+                    "its certificates", all.filesOf(host), () -> all.ofHost(host), _ -> all.renewed(host));
             ownCertificates = certificateWatch;
             watches.add(certificateWatch);
         }
@@ -273,7 +275,9 @@ public final class ClusterFolder {
     /** What a process presents on its {@link ProcessSpec#endpoints}, as PEM, or null if the cluster has no TLS. */
     public @Nullable String doorIdentity(String name) {
         var watched = ownCertificates;
-        if (watched != null) { return watched.get().doors(); }
+        if (watched != null) {
+            return watched.get().doors();
+        }
         return file.tls() ? certificates().doorIdentity(member(name).address().host()) : null;
     }
 
@@ -332,7 +336,11 @@ public final class ClusterFolder {
     private ClusterSpec spec(@Nullable ProcessSpec listener) {
         Supplier<Secrets> watched = secrets;
         return new ClusterSpec(
-                file.id(), watched == null ? SecretFile.of(this).read() : watched, members(), ThisMachine.tune(file, listener), file.tls() ? tls(listener) : null);
+                file.id(),
+                watched == null ? SecretFile.of(this).read() : watched,
+                members(),
+                ThisMachine.tune(file, listener),
+                file.tls() ? tls(listener) : null);
     }
 
     private Tls tls(@Nullable ProcessSpec listener) {
@@ -340,7 +348,11 @@ public final class ClusterFolder {
         if (watched != null) {
             return new Tls(new ForLinks(watched));
         }
-        return new Tls(certificates().authority(), listener == null ? null : certificates().identity(listener.address().host()));
+        return new Tls(
+                certificates().authority(),
+                listener == null
+                        ? null
+                        : certificates().identity(listener.address().host()));
     }
 
     /** Clients may know a gateway's host by another name. */

@@ -33,8 +33,8 @@ public record SecretFile(Path path) {
     /** The newest comes last, so that a copy of the file cannot be read until it is whole. */
     public void write(Secrets secrets) {
         String previous = secrets.previous() == null ? "" : "previous = \"" + secrets.previous() + "\"\n";
-        String toml = "version = " + TomlFile.VERSION + "\nid = \"cluster\"\norigin = \"" + secrets.origin() + "\"\n" + previous
-                + "secret = \"" + secrets.newest() + "\"\n";
+        String toml = "version = " + TomlFile.VERSION + "\nid = \"cluster\"\norigin = \"" + secrets.origin() + "\"\n"
+                + previous + "secret = \"" + secrets.newest() + "\"\n";
         try {
             DurableFiles.replace(path, toml, DurableFiles.PRIVATE);
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package kestrel.metrics;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -8,6 +7,7 @@ import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
 

@@ -32,7 +32,8 @@ public final class Monitor {
     private @Nullable CompletableFuture<Vitals> asked;
 
     /** The source is called only through {@code loop}. */
-    public Monitor(Executor loop, Supplier<Vitals> source, Duration patience, Supplier<@Nullable Instant> certificatesEnd) {
+    public Monitor(
+            Executor loop, Supplier<Vitals> source, Duration patience, Supplier<@Nullable Instant> certificatesEnd) {
         this.loop = loop;
         this.source = source;
         this.patience = patience;

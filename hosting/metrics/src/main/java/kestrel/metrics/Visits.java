@@ -1,6 +1,5 @@
 package kestrel.metrics;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
@@ -38,7 +38,7 @@ final class Visits {
     private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("metrics-", 0).daemon().factory());
     private @Nullable SSLSocketFactory tls;
-private String presented = "";
+    private String presented = "";
 
     Visits(Monitor monitor, Supplier<@Nullable String> identity) {
         this.monitor = monitor;
@@ -114,7 +114,7 @@ private String presented = "";
                 SSLContext context = SSLContext.getInstance("TLS");
                 context.init(keys.getKeyManagers(), new TrustManager[0], null);
                 tls = context.getSocketFactory();
-presented = pem;
+                presented = pem;
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException("cannot set up TLS for metrics: " + e.getMessage(), e);
             }

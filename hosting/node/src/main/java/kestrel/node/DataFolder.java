@@ -40,7 +40,8 @@ final class DataFolder {
         this.filedHistory = filedHistory;
         long era = filedHistory != History.UNKNOWN
                 ? filedHistory
-                : HexFormat.fromHexDigitsToLong(Key.hash(MARK + " " + spec.secret().get().origin()), 0, 2 * Long.BYTES);
+                : HexFormat.fromHexDigitsToLong(
+                        Key.hash(MARK + " " + spec.secret().get().origin()), 0, 2 * Long.BYTES);
         top = new Folder(disk, "", spec.id(), HistoryTags.of(era));
     }
 

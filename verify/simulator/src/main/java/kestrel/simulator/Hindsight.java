@@ -1,9 +1,7 @@
 package kestrel.simulator;
 
-import java.util.EnumMap;
-import kestrel.protocol.LadderChange;
-import kestrel.protocol.LevelList;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +14,9 @@ import kestrel.client.Report;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.LevelList;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;

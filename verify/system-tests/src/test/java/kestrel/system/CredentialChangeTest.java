@@ -47,7 +47,9 @@ class CredentialChangeTest {
 
             cluster.succeed("certify");
             awaitNotes(cluster, "has reloaded its certificates", 1);
-            assertThat(presented(cluster)).containsOnly(Pem.certificates(Files.readString(file))[0]).doesNotContain(first);
+            assertThat(presented(cluster))
+                    .containsOnly(Pem.certificates(Files.readString(file))[0])
+                    .doesNotContain(first);
             cluster.trade(10);
         }
     }
@@ -72,7 +74,8 @@ class CredentialChangeTest {
                 Invocation.in(operator, "secret retire").output();
                 handOut(operator, cluster, 2);
                 TestCluster.await(() -> !answers(outdated));
-                TestCluster.await(() -> outdated.inspect(tool -> String.valueOf(tool.lastRefusal())).contains("secret"));
+                TestCluster.await(() -> outdated.inspect(tool -> String.valueOf(tool.lastRefusal()))
+                        .contains("secret"));
             }
             cluster.trade(10);
             // The data files are marked by the first secret.
@@ -96,7 +99,10 @@ class CredentialChangeTest {
         for (String name : cluster.folder.names()) {
             TestCluster.await(() -> {
                 try {
-                    return Files.readAllLines(cluster.folder.outputFile(name)).stream().filter(line -> line.contains(note)).count() >= count;
+                    return Files.readAllLines(cluster.folder.outputFile(name)).stream()
+                                    .filter(line -> line.contains(note))
+                                    .count()
+                            >= count;
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -106,12 +112,16 @@ class CredentialChangeTest {
 
     /** On the ports for links, clients, FIX, HTTP and metrics. */
     private static List<Certificate> presented(TestCluster cluster) {
-        String authority = requireNonNull(requireNonNull(cluster.folder.spec().tls()).authority());
-        return cluster.folder.member("gateway-0").addresses().stream().map(address -> presented(address, authority)).toList();
+        String authority =
+                requireNonNull(requireNonNull(cluster.folder.spec().tls()).authority());
+        return cluster.folder.member("gateway-0").addresses().stream()
+                .map(address -> presented(address, authority))
+                .toList();
     }
 
     private static Certificate presented(Address address, String authority) {
-        try (SSLSocket socket = (SSLSocket) Pem.trusting(authority).getSocketFactory().createSocket(address.host(), address.port())) {
+        try (SSLSocket socket =
+                (SSLSocket) Pem.trusting(authority).getSocketFactory().createSocket(address.host(), address.port())) {
             socket.startHandshake();
             return socket.getSession().getPeerCertificates()[0];
         } catch (IOException e) {

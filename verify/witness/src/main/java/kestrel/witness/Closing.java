@@ -1,8 +1,8 @@
 package kestrel.witness;
 
-import kestrel.checker.Level;
 import java.util.concurrent.CompletableFuture;
 import kestrel.checker.FinalState;
+import kestrel.checker.Level;
 import kestrel.client.BlockingClient;
 import kestrel.client.Client;
 import kestrel.client.WholeBalances;

@@ -1,26 +1,26 @@
 package kestrel.witness;
 
-import kestrel.protocol.Quotes;
-import kestrel.protocol.Request;
 import java.util.ArrayList;
-import kestrel.checker.Level;
-import kestrel.checker.QuoteOutcome;
-import kestrel.protocol.Ladder;
 import java.util.List;
 import kestrel.checker.Breaker;
 import kestrel.checker.Guards;
+import kestrel.checker.Level;
 import kestrel.checker.Outcome;
 import kestrel.checker.Pair;
 import kestrel.checker.Phase;
+import kestrel.checker.QuoteOutcome;
 import kestrel.checker.Rejection;
 import kestrel.checker.Removal;
 import kestrel.checker.SelfTrade;
 import kestrel.checker.Side;
 import kestrel.checker.TimeInForce;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PairState;
 import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 
 /** The venue's words in the checker's. */
 public final class Terms {
@@ -110,7 +110,8 @@ public final class Terms {
             case APPLIED -> QuoteOutcome.APPLIED;
             case TOO_LATE -> QuoteOutcome.TOO_LATE;
             case PROTECTION_TRIPPED -> QuoteOutcome.PROTECTION_TRIPPED;
-            case BAD_PRICE, BAD_QUANTITY, OFF_TICK, OFF_LOT, OVERFLOW, TOO_MANY_LEVELS, BAD_TIME, BAD_TIF -> QuoteOutcome.BAD_TERMS;
+            case BAD_PRICE, BAD_QUANTITY, OFF_TICK, OFF_LOT, OVERFLOW, TOO_MANY_LEVELS, BAD_TIME, BAD_TIF ->
+                QuoteOutcome.BAD_TERMS;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> QuoteOutcome.SIZE;
             case STALE -> QuoteOutcome.STALE;
             case INSUFFICIENT_FUNDS -> QuoteOutcome.INSUFFICIENT_FUNDS;
@@ -149,7 +150,7 @@ public final class Terms {
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
             case PROTECTION -> Removal.PROTECTION;
-case OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
         };
     }
 

@@ -1,11 +1,5 @@
 package kestrel.witness;
 
-import kestrel.client.Event;
-import kestrel.protocol.Quotes;
-import kestrel.protocol.Ladder;
-import kestrel.protocol.OrderField;
-import kestrel.protocol.Outcome;
-import kestrel.protocol.Side;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -18,12 +12,17 @@ import kestrel.checker.History;
 import kestrel.checker.Liquidity;
 import kestrel.checker.Phase;
 import kestrel.client.Client;
+import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
@@ -100,7 +99,8 @@ public final class Witness {
             case MASS_CANCEL -> history.sentMassCancel(account, id, pair);
             case REMOVE -> throw new IllegalArgumentException("no client sends a removal");
             case QUOTE -> history.sentQuote(account, id, pair, Quotes.number(request), Terms.levels(request));
-            case PROTECT -> history.sentProtect(account, id, pair, request.quantity, 1000 * request.get(OrderField.WINDOW_MILLIS));
+            case PROTECT ->
+                history.sentProtect(account, id, pair, request.quantity, 1000 * request.get(OrderField.WINDOW_MILLIS));
             case CANCEL -> history.sentCancel(account, id, pair, request.target);
             case REPLACE -> history.sentReplace(account, id, pair, request.target, request.price, request.quantity);
         }
@@ -205,8 +205,14 @@ public final class Witness {
         if (report.level || request == null || (request.action != Action.QUOTE && request.action != Action.PROTECT)) {
             history.done(report.account, report.clientOrderId, pair, report.pairSeq, Terms.of(outcome));
         } else {
-            history.quoted(report.account, report.clientOrderId, pair, report.pairSeq, Terms.ofQuote(outcome),
-                    Quotes.locked(request, Side.BUY), Quotes.locked(request, Side.SELL));
+            history.quoted(
+                    report.account,
+                    report.clientOrderId,
+                    pair,
+                    report.pairSeq,
+                    Terms.ofQuote(outcome),
+                    Quotes.locked(request, Side.BUY),
+                    Quotes.locked(request, Side.SELL));
         }
     }
 

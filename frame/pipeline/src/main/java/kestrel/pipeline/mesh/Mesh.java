@@ -1,6 +1,5 @@
 package kestrel.pipeline.mesh;
 
-import kestrel.pipeline.spec.Secrets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;

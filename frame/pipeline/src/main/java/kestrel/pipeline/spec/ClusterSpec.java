@@ -1,10 +1,10 @@
 package kestrel.pipeline.spec;
 
-import java.util.function.Supplier;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.platform.Tls;
 import kestrel.protocol.Enrolment;

@@ -1,9 +1,7 @@
 package kestrel.pipeline.spec;
 
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
-import kestrel.protocol.Key;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,22 +1,22 @@
 package kestrel.pipeline.mesh;
 
-import java.util.function.Supplier;
-import kestrel.pipeline.spec.Secrets;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import kestrel.pipeline.Rig;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkTest {
     private static final int LATEST = Rulebook.LATEST.version();
@@ -54,7 +54,10 @@ class LinkTest {
         Secrets[] acceptors = {old};
         Secrets[] dialers = {old};
         rig.world.host("a").kill();
-        rig.world.host("a").start(platform -> new Mesh(platform, knowing(() -> acceptors[0]), "a")).listen();
+        rig.world
+                .host("a")
+                .start(platform -> new Mesh(platform, knowing(() -> acceptors[0]), "a"))
+                .listen();
         Link link = dial(knowing(() -> dialers[0]));
         rig.await(link::isOpen);
         rig.runMillis(100);
@@ -70,7 +73,8 @@ class LinkTest {
     }
 
     private static ClusterSpec knowing(Supplier<Secrets> secrets) {
-        return new ClusterSpec(Rig.spec().id(), secrets, Rig.spec().processes(), Rig.spec().tuning());
+        return new ClusterSpec(
+                Rig.spec().id(), secrets, Rig.spec().processes(), Rig.spec().tuning());
     }
 
     @Test

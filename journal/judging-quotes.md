@@ -9,3 +9,5 @@
 - **A rejection for a trip is judged at the end**, since it can be heard before the trip. The last `protect` that was sent before the quote must have tripped.
 
 `QuotePromisesTest` has a history that was worked out by hand, and 27 ways to doctor it. It caught the checker's own first mistake: a trip during a `fok` was never carried out.
+
+In its first simulated runs it disagreed with the venue once: a resent pull whose first copy never came was rejected as `not_received`, and left the old prices live. The rules treat a pull as a cancel, so the venue was changed. 78 seeds showed nothing else.

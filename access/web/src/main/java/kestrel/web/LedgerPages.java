@@ -36,7 +36,9 @@ final class LedgerPages {
                 .thenApply(page -> Calls.fills(
                         account,
                         page.fillsOf(account),
-                        page.next() == Page.END ? "" : from.after(page).text(cluster.secret().get().origin())));
+                        page.next() == Page.END
+                                ? ""
+                                : from.after(page).text(cluster.secret().get().origin())));
     }
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
@@ -48,17 +50,23 @@ final class LedgerPages {
                         () -> ledger.settledPage(search)
                                 .flatMap(page ->
                                         page.next() == Page.END ? ledger.currentPage(search) : Optional.of(page)))
-                .thenApply(page -> new PostTrade(key, page, from.after(page), cluster.secret().get().origin()));
+                .thenApply(page -> new PostTrade(
+                        key, page, from.after(page), cluster.secret().get().origin()));
     }
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
         return search(key, () -> ledger.settledPage(PostTrade.search(key, from)))
-                .thenApply(page -> new PostTrade(key, page, from.after(page), cluster.secret().get().origin()));
+                .thenApply(page -> new PostTrade(
+                        key, page, from.after(page), cluster.secret().get().origin()));
     }
 
     Bookmark bookmark(Fields fields, Field field, Markets markets) {
-        return Bookmark.from(fields, field, markets.listing().history(), cluster.secret().get().origin());
+        return Bookmark.from(
+                fields,
+                field,
+                markets.listing().history(),
+                cluster.secret().get().origin());
     }
 
     private CompletableFuture<Page> search(Key key, Supplier<Optional<Page>> search) {

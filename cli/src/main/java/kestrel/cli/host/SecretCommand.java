@@ -83,6 +83,10 @@ public final class SecretCommand {
                     throw new CommandException("these do not answer to the new secret: " + String.join(",", silent)
                             + "; copy the file to their hosts, or name those that are down with --without");
                 }
+                if (remote.survey().wiring().venue().sites().hasStandby()) {
+                    throw new CommandException(
+                            "the standby follows with the old secret, and would be cut off; no secret can be retired while the venue has one");
+                }
             }
         }
     }

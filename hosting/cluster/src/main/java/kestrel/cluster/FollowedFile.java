@@ -7,6 +7,7 @@ import java.util.function.Function;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
@@ -16,18 +17,20 @@ import kestrel.replication.site.SiteSpec;
  * What {@code credentials/followed.toml} holds: how a standby reaches the site that it follows.
  *
  * @param secret the followed site's
+ * @param origin its first secret, by which its folder is known
  * @param members its funds members
  */
-record FollowedFile(long pairing, String witness, String secret, List<ProcessSpec> members) {
+record FollowedFile(long pairing, String witness, String secret, String origin, List<ProcessSpec> members) {
     static final String CREDENTIAL = "followed";
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
-            toml.only("version", "pairing", "witness", "secret", "member");
+            toml.only("version", "pairing", "witness", "secret", "origin", "member");
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
                     toml.text("witness"),
                     toml.text("secret"),
+                    toml.text("origin"),
                     toml.tables("member").stream().map(FollowedFile::readMember).toList());
         });
     }
@@ -46,7 +49,7 @@ record FollowedFile(long pairing, String witness, String secret, List<ProcessSpe
                         file.pairing,
                         new ClusterSpec(
                                 own.id(),
-                                file.secret,
+                                new Secrets(file.secret, null, file.origin),
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
@@ -61,7 +64,8 @@ record FollowedFile(long pairing, String witness, String secret, List<ProcessSpe
                 pairing = "%016x"
                 witness = "%s"
                 secret = "%s"
-                """.formatted(TomlFile.VERSION, pairing, witness, secret));
+                origin = "%s"
+                """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
         for (ProcessSpec member : members) {
             toml.append("""
 

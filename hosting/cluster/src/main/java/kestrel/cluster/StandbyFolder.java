@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.platform.Address;
 import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;
@@ -93,7 +94,8 @@ public final class StandbyFolder {
                 List<ProcessSpec> funds = liveProcesses.stream()
                         .filter(process -> process.role() == Role.FUNDS)
                         .toList();
-                new FollowedFile(pairing, witness.name(), live.spec().secret(), funds).write(standby);
+                Secrets secrets = live.spec().secret().get();
+                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds).write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
@@ -124,7 +126,9 @@ public final class StandbyFolder {
     private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {
         return promoted.file().site() > other.file().site()
                 && other.file().id() == promoted.file().id()
-                && FollowedFile.read(promoted).secret().equals(other.spec().secret());
+                && FollowedFile.read(promoted)
+                        .origin()
+                        .equals(other.spec().secret().get().origin());
     }
 
     private static boolean holdsAnything(Path path) {

@@ -11,9 +11,12 @@ Funds could instead keep a request's place across attaches. That would also save
 
 **Test.** `SessionTest.aRequestGetsThroughAQueueThatIsLongerThanTheClientsPatience`, which fails without the fix. The seed passes with it.
 
-**Still open.** With the fix, 1 of 300 fresh seeds of that kind ended alike: 399651306626, at `0733a783`, left a session with 256 requests unanswered.
+**That was not enough.** With the fix, 1 of 300 fresh seeds of that kind ended alike: 399651306626, at `0733a783`, left a session with 256 requests unanswered.
 A trace of its account's queue at `d36fabb4` shows why. Two other sessions add about 450 requests a second, and about 250 leave. In 32 s the queue grew to 7,200, and the wait at its head to 14.6 s.
 The session attached again after 3, 6 and 12 s, each time before its requests had reached the head. Doubling cannot be relied on to catch up with a queue that grows this fast, and a faster growth would beat any other factor.
 
-A fix belongs in funds: keep a request's place when the same client attaches again, or refuse new requests once an account's queue is seconds long. Today only the count of all waiting requests is limited.
-Either changes the order of decisions or what is refused, and neither was tried. The case is `session-starves-behind-a-growing-queue.py` in `verify/known-issues`.
+**Second fix.** Once a request has waited for 2 s in a queue that several sessions share, funds refuses the account's new orders and replaces as `overloaded`. The queue then stops growing, so doubling catches up.
+A session that is alone in the queue is still never refused, since `send` relies on that. Keeping a request's place across attaches was the other way. It would have left the wait without a bound, and a
+request whose place had just come up would have fallen behind its successors.
+
+**Its test.** `LongLineTest.aLineThatHoldsUpAnotherSessionStopsGrowing`.

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A request that waits although it is not short of money also <em>holds</em> all that its account sends,
  *       cancels too, or its whole session if that asked to stay in order. The hold ends early if the wait is on a dead
  *       shard.
+ *   <li>A queue that several sessions share takes no more orders or replaces once a request has waited in it for longer
+ *       than a barrier may take. A session that is alone in it holds up only itself, and is never refused for that.
  * </ul>
  *
  * Nothing here is logged. A waiting request has had no effect, and its client resends it to the next leader.
@@ -111,10 +113,12 @@ public final class RequestQueues {
         AccountQueue queue = queues.isEmpty() ? null : queues.get(request.account);
         if (queue == null) {
             decideOrQueue(from, request);
+        } else if (!request.cancels() && queue.isJammed()) {
+            admission.deny(from, request, Reason.OVERLOADED);
         } else if (!queue.hold.isOn() || from.hold != null) {
             queue.route(from, request);
         } else if (hasRoom(from, request)) {
-            queue.hold.held.add(copy(from, request));
+            queue.hold.held.add(queue.note(copy(from, request)));
         }
     }
 
@@ -140,7 +144,7 @@ public final class RequestQueues {
             queues.put(request.account, queue);
             waiters.add(queue);
         }
-        Waiting waiting = copy(from, request);
+        Waiting waiting = queue.note(copy(from, request));
         queue.line.add(waiting);
         queue.senders.add(from);
         queue.cancels += request.cancels() ? 1 : 0;
@@ -226,6 +230,11 @@ public final class RequestQueues {
         /** Runs from the last wait for results that ended in time, so that nothing is refused for the line's length. */
         private long deadline;
 
+        private @Nullable Waiting newest;
+
+        /** The serial number of the last request whose session is not the newest one's. */
+        private long sharedUpTo;
+
         AccountQueue(long account) {
             this.account = account;
         }
@@ -243,6 +252,22 @@ public final class RequestQueues {
                 return true;
             }
             return false;
+        }
+
+        Waiting note(Waiting joining) {
+            if (newest != null && newest.from.shortNumber != joining.from.shortNumber) {
+                sharedUpTo = newest.serial;
+            }
+            newest = joining;
+            return joining;
+        }
+
+        boolean isJammed() {
+            return holdsUpOthers(line.peek()) || holdsUpOthers(hold.held.peek());
+        }
+
+        private boolean holdsUpOthers(@Nullable Waiting oldest) {
+            return oldest != null && oldest.serial <= sharedUpTo && waiters.hasPassed(oldest.deadline);
         }
 
         void route(Attachment from, Request request) {

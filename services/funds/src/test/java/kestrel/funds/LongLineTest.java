@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import org.junit.jupiter.api.Test;
 
-/** Nothing is refused for the length of an account's line. */
+/** Nothing is refused for the length of an account's line, unless other sessions wait in it too. */
 class LongLineTest extends Story {
     private long lastId;
 
@@ -43,6 +43,34 @@ class LongLineTest extends Story {
             feedBack();
         }
         assertThat(client.unanswered.size()).isZero();
+    }
+
+    @Test
+    void aLineThatHoldsUpAnotherSessionStopsGrowing() {
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 78);
+        int longestWait = 0;
+        int sentIn = 0;
+        for (int round = 0; round < 1000; round++) {
+            for (int bid = 0; bid < 2; bid++) {
+                client.send(buy(++lastId, BTC_USD, 1000, 1));
+                client.send(cancel(lastId + 1, BTC_USD, lastId++));
+            }
+            if (other.unanswered.isEmpty()) {
+                sentIn = round;
+                other.send(buy(++lastId, BTC_USD, 1000, 1));
+                other.send(cancel(lastId + 1, BTC_USD, lastId++));
+            }
+            longestWait = Math.max(longestWait, round - sentIn);
+            venue.advanceMillis(100);
+            venue.turn(0);
+            feedBack();
+        }
+
+        assertThat(longestWait).as("rounds of 100 ms").isLessThan(100);
+        assertThat(other.sent.keySet().stream().filter(number -> number % 2 == 0 && number < other.sent.size()))
+                .as("cancels")
+                .map(other::answer)
+                .containsOnly("locked 0");
     }
 
     private void feedBack() {

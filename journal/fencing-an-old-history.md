@@ -15,13 +15,28 @@ The two clusters share one thing, the old archive. A lease from it would be a tr
 | At `restore` | The first plan, and the safest order: the old cluster stops before its archive is read. But restores are rehearsed beside the real venue, by two of our own checks among others, and each would have stopped it |
 | At `restore`, refused while the old cluster answers | A rehearsal on a network of its own looks like a lost region |
 | At the first `venue open` | Chosen at first, but [one pair can open, and an operator can withdraw, before it](bugs/opening-one-pair-skips-the-fence.md) |
-| At the first command that lets the venue trade or pay out | Chosen. `restore` notes the archives that it could reach, and `--drill` notes none |
+| When the venue is first asked to trade or pay out | Chosen. `restore` notes the archives that it could reach, and `--drill` notes none |
 
 Refusing to open once the old archive has grown since the restore was dropped too: a clean `down` grows it, and so does an election.
 
+## Who posts it
+
+At first the commands did, and a first payment over HTTP, through the Java client or from another folder [posted nothing](bugs/opening-one-pair-skips-the-fence.md).
+Now `restore` marks the venue in the funds log (`Venue.owesFence`), which every partition has. Funds judges the venue that an action would leave, and not the action's kind, so a new kind cannot slip past.
+
+| Option | Why not, or why |
+|---|---|
+| Funds refuses until a command has posted the notice and logged that | Safe, but a program that restores and then opens through an API would need a new step |
+| Log "ending", and have every member try until one succeeds | An opening that was reported as failed would end the old cluster later, when the archive came back |
+| The asked leader posts it alone | It would work or fail by which host leads |
+| The asked leader has its partition's three members post it, and one success is enough | Chosen. Nothing is stored until it is done: the client repeats its call, which starts a new leader too |
+
+A command used to go on, with a warning, if a noted archive had vanished. A member cannot tell that from storage that its host does not mount, so it now fails, and `venue end-old-cluster` is the logged way out.
+Where `restore` itself found no archive to write to, it says so and the venue opens without an override. Asking for one would break the 0.5.0 runbook in its main case, and would stop no old cluster.
+
 ## How members learn of it
 
-Each member lists `ended/` every 2 s, on a thread of its own, so a hung upload does not hide it. `venue open` waits 6 s. One that finds a notice keeps it in its data folder and tells all other members.
+Each member lists `ended/` every 2 s, on a thread of its own, so a hung upload does not hide it. The restored venue waits 6 s. One that finds a notice keeps it in its data folder and tells all other members.
 
 | Option for a start or a pause | Why not, or why |
 |---|---|
@@ -35,7 +50,6 @@ The gap is measured on both clocks, since the monotonic one may stand still in a
 
 - An old cluster in which no member reaches the archive, or whose archives `restore` could not write to. Only a lease closes that.
 - What the old cluster confirms between the restore and the opening. It is undone, as the runbook says.
-- A venue that first opens or pays through the Java client, over HTTP, or by a command in another folder. Only the restored folder knows the old archives.
 
 ## Cost
 

@@ -96,6 +96,6 @@ cursor expires within the grace, with kills and old disks among its faults. The 
 
 Of 300 fresh ones at `0733a783`, these made no progress, and they still fail at `d36fabb4`. Neither showed a wrong answer. 
 
-**399651306626:** a session's requests stay unanswered [behind a growing queue](bugs/session-starves-behind-a-long-queue.md).
+**399651306626:** a session's requests stayed unanswered [behind a growing queue](bugs/session-starves-behind-a-long-queue.md). That has been fixed.
 
 **399651306665** [is fixed](bugs/emptied-member-refills-its-archive-slowly.md).

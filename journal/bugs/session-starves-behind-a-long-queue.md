@@ -19,4 +19,4 @@ The session attached again after 3, 6 and 12 s, each time before its requests ha
 A session that is alone in the queue is still never refused, since `send` relies on that. Keeping a request's place across attaches was the other way. It would have left the wait without a bound, and a
 request whose place had just come up would have fallen behind its successors.
 
-**Its test.** `LongLineTest.aLineThatHoldsUpAnotherSessionStopsGrowing`.
+**Its test.** `LongLineTest.aLineThatHoldsUpAnotherSessionStopsGrowing`. At `8ae73537` the seed fails, and with this change alone it passes.

@@ -30,11 +30,13 @@ public record Key(
         /** Trades and freezes. With all accounts, it is the venue's own. */
         OPERATE,
         /** Deposits and withdraws, and cannot trade. */
-        TRANSFER;
+        TRANSFER,
+        /** Freezes, and can neither trade nor move money. */
+        RISK;
 
         /** For a right that does not depend on the key's accounts. */
         public boolean includes(Access wanted) {
-            return this == wanted || wanted == READ || (this == OPERATE && wanted == TRADE);
+            return this == wanted || wanted == READ || (this == OPERATE && (wanted == TRADE || wanted == RISK));
         }
 
         /** Whether a key with this access and these accounts is the venue's own, which has every right. */

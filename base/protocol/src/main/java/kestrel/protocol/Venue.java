@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param frozen accounts, in rising order
  * @param rulebook the active one. Each partition begins it in its next batch
+ * @param owesFence whether it was restored, and the old cluster has yet to be ended. It neither opens nor pays until then
  */
 public record Venue(
         long version,
@@ -18,7 +19,8 @@ public record Venue(
         Placement placement,
         List<Long> frozen,
         Rulebook rulebook,
-        Sites sites) {
+        Sites sites,
+        boolean owesFence) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
@@ -26,7 +28,8 @@ public record Venue(
     private enum Extra implements Field {
         /** Absent for {@link Rulebook#BASE}, and so from the venues of earlier releases. */
         RULEBOOK,
-        SITES;
+        SITES,
+        OWES_FENCE;
 
         @Override
         public int tag() {
@@ -36,15 +39,15 @@ public record Venue(
 
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST);
+        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook, sites);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -60,23 +63,27 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook, sites);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook, sites);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next, sites);
+        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence);
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence);
+    }
+
+    public Venue owingFence(boolean next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next);
     }
 
     public @Nullable Key key(String id) {
@@ -84,7 +91,9 @@ public record Venue(
     }
 
     public void write(Encoder out) {
-        Fields extra = Fields.NONE.with(Extra.RULEBOOK, rulebook == Rulebook.BASE ? 0 : rulebook.version());
+        Fields extra = Fields.NONE
+                .with(Extra.RULEBOOK, rulebook == Rulebook.BASE ? 0 : rulebook.version())
+                .with(Extra.OWES_FENCE, owesFence ? 1 : 0);
         if (!sites.equals(Sites.FIRST)) {
             extra = extra.with(Extra.SITES, sites.write(new Encoder()).toArray());
         }
@@ -117,6 +126,7 @@ public record Venue(
                 Placement.read(in),
                 in.list(Decoder::varint),
                 rulebook,
-                sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)));
+                sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)),
+                extra.number(Extra.OWES_FENCE) != 0);
     }
 }

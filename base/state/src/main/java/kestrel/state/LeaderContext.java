@@ -76,6 +76,14 @@ public interface LeaderContext {
         return true;
     }
 
+    /**
+     * For a venue that {@link kestrel.protocol.Venue#owesFence}: has the old cluster ended for good, which a later version of the
+     * venue will say. Returns why an attempt has just failed, if one has. The call after that begins another.
+     */
+    default Optional<String> endOldCluster() {
+        return Optional.empty();
+    }
+
     /** What this member may hold on its disk. */
     default long diskBudgetBytes() {
         return Long.MAX_VALUE;

@@ -166,7 +166,7 @@ public final class BackupCommands {
                                     later
                                             + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
-                ClusterFolder restored = restore.into(dir, hosts, basePort, keptKeys);
+                ClusterFolder restored = restore.into(dir, hosts, basePort, keptKeys, drill);
                 if (!drill) {
                     Progress.say(
                             new Predecessors(restored).note(FolderEdits.saved(from), archives)

@@ -49,9 +49,9 @@ public final class KeyCommand {
         @Option(
                 names = "--access",
                 required = true,
-                paramLabel = "read|trade|transfer|operate",
+                paramLabel = "read|trade|transfer|risk|operate",
                 description =
-                        "Every key reads. transfer deposits and withdraws, and cannot trade. operate trades and freezes;"
+                        "Every key reads. transfer deposits and withdraws, and cannot trade. risk only freezes. operate trades and freezes;"
                                 + " with --accounts all it does everything.")
         Key.Access access = Key.Access.READ;
 

@@ -34,13 +34,11 @@ abstract class OperatorCommand implements Runnable {
 
     private Path pendingFile = Path.of("");
     private boolean saved;
-    private @Nullable FirstOpening opening;
 
     @Override
     public final void run() {
         ClusterFolder folder = dir.open();
         Credential key = keyFile.or(folder::operator);
-        opening = new FirstOpening(folder, key);
         pendingFile = PendingAction.fileOf(folder, key.id() + " " + arguments());
         PendingAction earlier = PendingAction.toFinish(pendingFile);
         saved = earlier != null;
@@ -71,7 +69,6 @@ abstract class OperatorCommand implements Runnable {
     void goOn(BlockingClient client, Operation earlier) {}
 
     final void operate(BlockingClient client, Operation operation) {
-        Objects.requireNonNull(opening).before(client, operation);
         PendingAction action = new PendingAction(operation);
         saved = action.save(pendingFile);
         System.out.println("done: " + operation.describe(decide(client, action).listing()));

@@ -67,9 +67,6 @@ public abstract class TransferCommand implements Runnable {
         Credential key = keyFile.or(folder::operator);
         Clients.run(folder, key, client -> {
             TransferFile rows = TransferFile.read(file, client.markets().listing(), withdrawing);
-            if (withdrawing) {
-                new FirstOpening(folder, key).beforeWithdrawing(client);
-            }
             report(rows, apply(client, rows));
         });
     }

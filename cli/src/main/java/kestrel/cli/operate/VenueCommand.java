@@ -2,15 +2,26 @@ package kestrel.cli.operate;
 
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.Predecessors;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.EndOldCluster;
 import kestrel.protocol.operate.SetHalted;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "venue",
         description = "Halts and opens the whole venue.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {VenueCommand.Halt.class, VenueCommand.Open.class, VenueCommand.Show.class})
+        subcommands = {
+            VenueCommand.Halt.class,
+            VenueCommand.Open.class,
+            VenueCommand.Show.class,
+            VenueCommand.EndOld.class
+        })
 public final class VenueCommand {
     private VenueCommand() {}
 
@@ -27,6 +38,29 @@ public final class VenueCommand {
         @Override
         void run(BlockingClient client) {
             operate(client, new SetHalted(false));
+        }
+    }
+
+    @Command(
+            name = "end-old-cluster",
+            description =
+                    "After a restore, if funds cannot reach the old archive: ends the old cluster from this host.")
+    static final class EndOld extends OperatorCommand {
+        /** Off, since an old cluster that comes back could pay out the same money. See journal/fencing-an-old-history.md. */
+        @Option(names = "--without-notice", description = "Tells it nothing: you vouch that it is stopped for good.")
+        boolean withoutNotice;
+
+        @Override
+        void run(BlockingClient client) {
+            EndOldCluster end = new EndOldCluster(!withoutNotice);
+            Venue venue = client.venue();
+            ClusterFolder folder = dir.open();
+            Key key = venue.key(keyFile.or(folder::operator).id());
+            // The notice is for good, so none is posted for an action that funds would not take.
+            if (end.noticePosted() && venue.owesFence() && key != null && end.isAllowed(key)) {
+                new Predecessors(folder).end();
+            }
+            operate(client, end);
         }
     }
 

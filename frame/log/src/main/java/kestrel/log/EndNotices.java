@@ -31,7 +31,12 @@ public final class EndNotices {
 
     /** Returns once it is durable. */
     public void post(long laterHistory) {
-        String draft = folder.numbered(laterHistory, ".partial");
+        post(laterHistory, "own");
+    }
+
+    /** The same where several may post at once, each under a name of its own. */
+    public void post(long laterHistory, String writer) {
+        String draft = folder.numbered(laterHistory, "." + writer + ".partial");
         byte[] text = ("This venue was restored, and has opened as history " + laterHistory + ".\n").getBytes(UTF_8);
         try (DiskFile file = folder.disk().create(draft)) {
             file.write(0, text, 0, text.length);

@@ -12,6 +12,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.replication.watch.HeapCensus;
+import kestrel.replication.watch.OldCluster;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -27,6 +28,7 @@ final class Decider implements LeaderContext {
 
     private final ReplicatedMachine machine;
     private final HeapCensus heapCensus;
+    private final OldCluster oldCluster;
     private final Consumer<Reason> denials;
     private final long diskBudgetBytes;
 
@@ -47,12 +49,14 @@ final class Decider implements LeaderContext {
             int partition,
             AppliedState state,
             HeapCensus heapCensus,
+            OldCluster oldCluster,
             Consumer<Reason> denials,
             long diskBudgetBytes,
             Round first) {
         this.partition = partition;
         machine = state.machine;
         this.heapCensus = heapCensus;
+        this.oldCluster = oldCluster;
         this.denials = denials;
         this.diskBudgetBytes = diskBudgetBytes;
 
@@ -202,6 +206,11 @@ final class Decider implements LeaderContext {
     @Override
     public boolean hasTaken(int partition, long venueVersion) {
         return round.takenVersions.getOrDefault(partition, -1L) >= venueVersion;
+    }
+
+    @Override
+    public Optional<String> endOldCluster() {
+        return oldCluster.end();
     }
 
     @Override

@@ -35,6 +35,7 @@ import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldCluster;
 import kestrel.replication.watch.StopLeases;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -46,6 +47,7 @@ public final class FundsReplica extends Replica {
     private final LaneReaders laneReaders;
     private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
+    private final OldCluster oldCluster;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final SitePlanner sitePlanner;
@@ -67,6 +69,7 @@ public final class FundsReplica extends Replica {
             Condition condition,
             Fence fence,
             SiteSpec site,
+            OldCluster oldCluster,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
@@ -79,7 +82,8 @@ public final class FundsReplica extends Replica {
         laneReaders = new LaneReaders(host.mesh());
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
-        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
+        this.oldCluster = oldCluster;
+        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         sitePlanner = new SitePlanner(group, lease);
         standby = site.standby() == null ? null : new StandbyMember(group, site, store, census, new StandbyFrame(this));
@@ -156,6 +160,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     void tick(long nowNanos) {
+        oldCluster.step(nowNanos);
         tendSplit(nowNanos);
         if (sequencer != null && owesHandover(Objects.requireNonNull(state))) {
             stopLeading();
@@ -475,6 +480,7 @@ public final class FundsReplica extends Replica {
                 Objects.requireNonNull(log),
                 Objects.requireNonNull(state),
                 census,
+                oldCluster,
                 laneReaders,
                 orderWatch,
                 leaders,

@@ -22,6 +22,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.watch.Census;
+import kestrel.replication.watch.OldCluster;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,7 @@ final class Sequencer {
             ReplicatedLog log,
             AppliedState state,
             Census census,
+            OldCluster oldCluster,
             LaneReaders laneReaders,
             OrderWatch orderWatch,
             Leaders leaders,
@@ -146,6 +148,7 @@ final class Sequencer {
                 group.partition,
                 state,
                 census.heapCensus(),
+                oldCluster,
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));

@@ -170,7 +170,16 @@ public final class ClusterFolder {
     private Node newNode(String name, Platform platform, Disk data, Disk archive) {
         ClusterSpec spec = spec(member(name));
         SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
-        return new Node(spec, file.history(), site, name, platform, data, archive, new Quirks(plantedDefect(name)));
+        return new Node(
+                spec,
+                file.history(),
+                site,
+                name,
+                platform,
+                data,
+                archive,
+                new Predecessors(this),
+                new Quirks(plantedDefect(name)));
     }
 
     /** Outside a test cluster, the file is not even read. */

@@ -151,6 +151,7 @@ public final class FolderEdits {
         try {
             copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED));
             new ArchivePlace(folder).noteIn(backup);
+            new Predecessors(folder).copyTo(backup);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

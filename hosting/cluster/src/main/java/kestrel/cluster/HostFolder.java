@@ -47,6 +47,7 @@ public final class HostFolder {
         if (names.stream().anyMatch(name -> folder.member(name).role() == Role.FUNDS)) {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
+            files.addAll(new Predecessors(folder).notes());
         }
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));

@@ -6,27 +6,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
 import kestrel.platform.Disk;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives;
 import kestrel.runtime.FolderDisk;
 
 /**
- * The archives of the cluster that a restored venue takes the place of. A restore only notes them, since it may be a trial. The
- * first command that lets the venue trade or pay out posts a notice in each, and the old cluster's {@link Fence} then stops it.
+ * The archives of the cluster that a restored venue takes the place of. A restore only notes them, since it may be a trial. Funds
+ * posts a notice in each before the venue first trades or pays out, and the old cluster's {@link Fence} then stops it.
  */
-public final class Predecessors {
+public final class Predecessors implements OldArchives {
     private static final String BUCKET = ".toml";
     private static final String STORAGE = ".folder";
+    private static final String OWN = "own" + STORAGE;
 
     private final ClusterFolder cluster;
     private final Path notes;
 
     public Predecessors(ClusterFolder cluster) {
         this.cluster = cluster;
-        // A bucket's key is among them. Backups do not copy this folder.
+        // A bucket's key is among them.
         notes = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("predecessors");
     }
 
@@ -39,20 +42,28 @@ public final class Predecessors {
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
+        // The backup may be of a restored venue that never opened, and so never ended the cluster before it.
+        for (Path note : new Predecessors(backup).notes()) {
+            places.add(isBucket(note) ? note : storageIn(note));
+        }
+        places.replaceAll(
+                place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
-        places.removeIf(place -> place.toAbsolutePath().normalize().startsWith(cluster.path()) || !canPostIn(place));
+        places.removeIf(place -> place.startsWith(cluster.path()) || !canPostIn(place));
+
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
-            // The old storage may yet be mounted in the new folder.
-            DurableFiles.write(notes.resolve("own" + STORAGE), "archive\n", DurableFiles.PRIVATE);
             for (int i = 0; i < places.size(); i++) {
-                Path place = places.get(i).toAbsolutePath().normalize();
+                Path place = places.get(i);
                 boolean isFolder = Files.isDirectory(place);
                 DurableFiles.write(
                         notes.resolve(i + (isFolder ? STORAGE : BUCKET)),
-                        isFolder ? HistoryFolders.storageOf(place) + "\n" : Files.readString(place),
+                        isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
+            // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
+            // missing.
+            DurableFiles.write(notes.resolve(OWN), "archive\n", DurableFiles.PRIVATE);
         } catch (IOException e) {
             throw CommandException.cannot("write to", notes, e);
         }
@@ -60,63 +71,73 @@ public final class Predecessors {
         return !places.isEmpty();
     }
 
-    /** Whether the notice is still to be posted. */
-    public boolean remain() {
-        return Files.exists(notes);
-    }
-
-    /** Returns once the old cluster confirms nothing more, if it reaches its archive. Does nothing after the first time. */
-    public void end() {
-        List<String> names = FolderDisk.readOnly(notes).list("");
-        int posted = 0;
-        for (String name : names) {
-            posted += post(notes.resolve(name));
+    @Override
+    public Posting post() {
+        if (Files.notExists(notes.resolve(OWN))) {
+            return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
-        if (posted > 0) {
-            Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
-            long untilNanos = System.nanoTime() + Fence.STOPS_WITHIN_NANOS;
-            for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
-                LockSupport.parkNanos(left);
-            }
-        }
-        if (!names.isEmpty()) {
-            ClusterFolder.deleteTree(notes);
-        }
-    }
-
-    private int post(Path note) {
         try {
-            List<Disk> archives = note.toString().endsWith(BUCKET) ? List.of(bucket(note)) : archivesIn(note);
-            archives.forEach(
-                    archive -> new EndNotices(archive).post(cluster.file().history()));
-            return archives.size();
-        } catch (UncheckedIOException e) {
-            throw new CommandException(
-                    "the venue stays halted, since the old cluster could not be told to stop: " + e.getMessage()
-                            + ". Run this again. If that archive is gone for good, see that the old cluster is too, and delete "
-                            + note,
-                    e);
+            List<Disk> archives = new ArrayList<>();
+            for (Path note : notes()) {
+                archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));
+            }
+            archives.forEach(archive -> new EndNotices(archive)
+                    .post(cluster.file().history(), UUID.randomUUID().toString()));
+            return new Posting(archives.size(), "");
+        } catch (UncheckedIOException | CommandException e) {
+            return Posting.failed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** For a command: returns once the old cluster confirms nothing more, if it reaches its archive. */
+    public void end() {
+        Posting posting = post();
+        if (posting.archives() == 0) {
+            throw new CommandException("the old cluster could not be told to stop: "
+                    + (posting.failure().isEmpty() ? "no archive of it is known" : posting.failure())
+                    + ". If it is stopped for good, add --without-notice");
+        }
+        Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
+        long untilNanos = System.nanoTime() + Fence.STOPS_WITHIN_NANOS;
+        for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
+            LockSupport.parkNanos(left);
+        }
+    }
+
+    List<Path> notes() {
+        return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
+    }
+
+    void copyTo(Path backup) {
+        notes().forEach(note ->
+                DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note))));
+    }
+
+    private static boolean isBucket(Path note) {
+        return note.toString().endsWith(BUCKET);
+    }
+
+    private Path storageIn(Path note) {
+        try {
+            return cluster.path().resolve(Files.readString(note).stripTrailing());
+        } catch (IOException e) {
+            throw CommandException.cannot("read", note, e);
         }
     }
 
     private List<Disk> archivesIn(Path note) {
-        Path storage;
-        try {
-            storage = cluster.path().resolve(Files.readString(note).stripTrailing());
-        } catch (IOException e) {
-            throw CommandException.cannot("read", note, e);
+        Path storage = storageIn(note);
+        List<Path> archives = HistoryFolders.before(storage, cluster.file().history());
+        if (archives.isEmpty() && !note.endsWith(OWN)) {
+            throw new CommandException("the old archive is not in " + storage + " on this host");
         }
-        if (!Files.isDirectory(storage) && !storage.startsWith(cluster.path())) {
-            Progress.say(storage + " is not there, so nothing tells the old cluster to stop; keep it stopped");
-        }
-        return HistoryFolders.before(storage, cluster.file().history()).stream()
-                .<Disk>map(FolderDisk::new)
-                .toList();
+        return archives.stream().<Disk>map(FolderDisk::new).toList();
     }
 
     private boolean canPostIn(Path place) {
         if (!Files.isRegularFile(place)) {
-            return Files.isWritable(place);
+            return Files.isWritable(place)
+                    && !HistoryFolders.before(place, cluster.file().history()).isEmpty();
         }
         try {
             var _ = bucket(place).list(EndNotices.FOLDER);

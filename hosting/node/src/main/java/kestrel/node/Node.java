@@ -34,6 +34,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.replication.OrderMachine;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.OldArchives;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ public final class Node implements Agent {
             Platform platform,
             Disk disk,
             Disk archiveDisk,
+            OldArchives oldArchives,
             Quirks quirks) {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
@@ -92,7 +94,10 @@ public final class Node implements Agent {
         } else {
             DataFolder data = new DataFolder(spec, history, disk);
             GuardedServices services = new GuardedServices(
-                    mesh, leaders, data, () -> new Services(mesh, leaders, condition, site, data, archiveDisk, quirks));
+                    mesh,
+                    leaders,
+                    data,
+                    () -> new Services(mesh, leaders, condition, site, data, archiveDisk, oldArchives, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;

@@ -45,6 +45,8 @@ import kestrel.replication.OrderReplica;
 import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives;
+import kestrel.replication.watch.OldCluster;
 import org.jspecify.annotations.Nullable;
 
 /** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */
@@ -73,6 +75,7 @@ final class Services implements Agent {
             SiteSpec site,
             DataFolder data,
             Disk archiveDisk,
+            OldArchives oldArchives,
             Quirks quirks) {
         disk = data.top.disk();
         this.leaders = leaders;
@@ -102,6 +105,7 @@ final class Services implements Agent {
                             condition,
                             fence,
                             site,
+                            new OldCluster(mesh, leaders, partition, oldArchives),
                             partition,
                             memory -> Machines.funds(
                                     memory, partition, host.platform().heapBytes(), host.tuning(), errands),

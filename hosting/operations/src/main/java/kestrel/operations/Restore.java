@@ -152,26 +152,27 @@ public final class Restore {
      * @param hosts new hosts by old, for those that change
      * @param basePort where the lowest port goes, with all others following, or zero to keep them
      * @param keptKeys those known not to have been revoked since the backup
+     * @param drill whether the venue may open and pay without ending the old cluster
      */
-    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys) {
+    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys, boolean drill) {
         Rehoming rehoming = new Rehoming(hosts, basePort);
         if (reach.forks().isEmpty()) {
             // Otherwise only the replay will tell of all hosts, and this need not wait for it.
             rehoming.requireKnown(saved.members());
         }
         restored = FolderEdits.restore(
-                saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys));
+                saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys, drill));
         return restored;
     }
 
-    private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys) {
+    private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys, boolean drill) {
         Venue venue;
         try (RestoredFunds funds = new RestoredFunds(backup, manifest, archived, reach, folder)) {
             funds.replay();
             ClusterFolder grown = FolderEdits.withPartitions(saved, funds.addedMembers());
             rehoming.requireKnown(grown.members());
             FolderEdits.setRestoredMembers(grown, folder, rehoming.apply(grown.members()));
-            venue = beginHistory(folder, funds, keptKeys);
+            venue = beginHistory(folder, funds, keptKeys, drill);
         }
         ClusterSpec spec = folder.spec();
         Wiring wiring = new Wiring(spec, venue);
@@ -195,7 +196,7 @@ public final class Restore {
     }
 
     /** Ends the funds logs with entries which mark the restore. Returns the venue. */
-    private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys) {
+    private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys, boolean drill) {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
@@ -219,6 +220,7 @@ public final class Restore {
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
                 .withSites(last.sites().alone())
                 .withPlacement(placement.withOrigins(inherit(folder, funds.origins())))
+                .owingFence(!drill)
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {
             leadership.configure(cleared);

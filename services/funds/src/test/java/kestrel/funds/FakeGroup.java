@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The frame of one partition: a leader, and a follower that applies each batch as it is sealed. */
 final class FakeGroup implements LeaderContext {
+    int fencesAsked;
+    Optional<String> fenceFailure = Optional.empty();
+
     record Sealed(long stamp, List<Decoder> slices, Decoder body) implements ReplicatedMachine.Batch {
         @Override
         public Decoder slice(int lane) {
@@ -172,6 +176,12 @@ final class FakeGroup implements LeaderContext {
         assertThat(contents(follower).equals(contents(leader)))
                 .as("the follower's pages equal the leader's")
                 .isTrue();
+    }
+
+    @Override
+    public Optional<String> endOldCluster() {
+        fencesAsked++;
+        return fenceFailure;
     }
 
     @Override

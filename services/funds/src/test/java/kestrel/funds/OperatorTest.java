@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.protocol.Asset;
@@ -31,6 +32,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ChangeGuards;
+import kestrel.protocol.operate.EndOldCluster;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
@@ -127,6 +129,35 @@ class OperatorTest extends Story {
         failOver();
         ask(CLIENT_TRAFFIC, new SetFrozen(ANN, true));
         assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, false))).endsWith("only the venue can lift that");
+    }
+
+    @Test
+    void aRiskKeyFreezesItsOwnAccountsAndDoesNothingElse() {
+        Key risk = new Key("risk", Key.hash("secret"), Key.Access.RISK, ANN, ANN);
+        Key wide = new Key("wide", Key.hash("secret"), Key.Access.RISK, 0, Long.MAX_VALUE);
+        operate(new IssueKey(risk));
+        operate(new IssueKey(wide));
+        Reply forbidden = new Reply.Failed(1, Reason.FORBIDDEN);
+        answers(buy(++lastId, BTC_USD, 1000, 1));
+
+        assertThat(ask(risk, new SetFrozen(BOB, true))).isEqualTo(forbidden);
+        assertThat(operate(risk, new SetFrozen(ANN, true))).isEmpty();
+        assertThat(answers(buy(++lastId, BTC_USD, 1, 1))).containsExactly("account_frozen");
+        assertThat(operate(wide, new SetFrozen(ANN, false))).endsWith("only the venue can lift that");
+        assertThat(operate(risk, new SetFrozen(ANN, false))).isEmpty();
+        assertThat(answers(buy(++lastId, BTC_USD, 1000, 1)))
+                .as("the first is gone")
+                .containsExactly("locked 1000");
+
+        assertThat(ask(wide, new SetHalted(true))).isEqualTo(forbidden);
+        assertThat(ask(wide, new IssueKey(CLIENT_TRAFFIC))).isEqualTo(forbidden);
+        assertThat(ask(wide, new RevokeKey(risk.id()))).isEqualTo(forbidden);
+        FakeClient desk = FakeClient.attached(venue, 0, wide, 9);
+        assertThat(desk.ask(new Call.Transfers(1, "own", "hash", 0, List.of(new Row(ANN, USD, 1)))))
+                .isEqualTo(forbidden);
+        long order = desk.send(sell(++lastId, BTC_USD, 2000, 1));
+        venue.run();
+        assertThat(desk.answer(order)).isEqualTo("forbidden");
     }
 
     @Test
@@ -290,6 +321,39 @@ class OperatorTest extends Story {
         operate(new SetHalted(false));
         operate(new SetHalted(true));
         assertThat(transfer("later", out)).isEqualTo(halted);
+    }
+
+    @Test
+    void aRestoredVenueNeitherOpensNorPaysUntilItsLogSaysThatTheOldClusterHasEnded() {
+        Listing restored = venue.listing.with(venue.listing.standing().with(new History(7, 0)));
+        group.leadership.configure(
+                new SetHalted(true).applyTo(FakeVenue.venue(2, restored)).owingFence(true));
+        assertThat(operate(new SetPairState(BTC_USD, PairState.CANCEL_ONLY))).isEmpty();
+        group.failOver();
+        assertThat(transfer("in", new Row(ANN, USD, 1), new Row(ANN, USD, -1L << 50)))
+                .isInstanceOf(Reply.Transferred.class);
+        assertThat(operate(new SetPairState(999, PairState.OPEN))).isNotEmpty();
+        assertThat(group.fencesAsked).as("by what opens and pays nothing").isZero();
+
+        Row out = new Row(ANN, USD, -1);
+        List<Operation> openings = List.of(
+                new SetHalted(false),
+                new SetPairState(BTC_USD, PairState.POST_ONLY),
+                new SetPairState(BTC_USD, PairState.AUCTION));
+        assertThat(openings)
+                .map(opening -> ask(FakeVenue.OPERATOR, opening))
+                .containsOnly(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        assertThat(transfer("out", out)).isEqualTo(new Reply.Failed(1, Reason.NOT_READY));
+
+        group.fenceFailure = Optional.of("no mount");
+        assertThat(openings).map(this::operate).allMatch(why -> why.contains("no mount"));
+        int asked = group.fencesAsked;
+        assertThat(transfer("out", out)).isEqualTo(new Reply.Failed(1, Reason.VENUE_HALTED));
+        assertThat(group.fencesAsked).as("a failure is told only once").isEqualTo(asked + 1);
+
+        assertThat(operate(new EndOldCluster(false))).isEmpty();
+        assertThat(transfer("out", out)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
+        assertThat(openings).map(this::operate).containsOnly("");
     }
 
     @Test

@@ -22,6 +22,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Stamp;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.OldArchives;
 
 /** A node of this release. */
 public final class NodeProgram implements Program {
@@ -40,7 +41,16 @@ public final class NodeProgram implements Program {
         name = launch.name();
         Folder data = new Folder(launch.disk(), "", launch.spec().id());
         Quirks quirks = new Quirks(Defect.find(data), launch.tradesPerEntry(), launch.hastyHelper());
-        node = new Node(launch.spec(), History.UNKNOWN, site, name, platform, launch.disk(), launch.archive(), quirks);
+        node = new Node(
+                launch.spec(),
+                History.UNKNOWN,
+                site,
+                name,
+                platform,
+                launch.disk(),
+                launch.archive(),
+                OldArchives.UNKNOWN,
+                quirks);
     }
 
     @Override

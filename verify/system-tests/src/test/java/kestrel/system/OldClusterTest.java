@@ -3,13 +3,21 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.Credential;
 import kestrel.log.EndNotices;
+import kestrel.protocol.Listing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,10 +31,7 @@ class OldClusterTest {
     @Test
     void onlyTheOpeningOfARestoreThatIsNoDrillEndsIt() throws IOException {
         try (TestCluster old = new TestCluster(files.resolve("old"))) {
-            old.upAndFund();
-            old.succeed("backup", "--to=" + files.resolve("backup"));
-            old.succeed("down");
-            Path notices = old.folder.archiveDir().resolve(EndNotices.FOLDER);
+            Path notices = backUp(old);
 
             try (TestCluster drill = restore("drill", "--drill")) {
                 drill.succeed("up");
@@ -68,10 +73,7 @@ class OldClusterTest {
     @Test
     void everyCommandThatLetsTheRestoredVenueTradeOrPayEndsItFirst() throws IOException {
         try (TestCluster old = new TestCluster(files.resolve("old"))) {
-            old.upAndFund();
-            old.succeed("backup", "--to=" + files.resolve("backup"));
-            old.succeed("down");
-            Path notices = old.folder.archiveDir().resolve(EndNotices.FOLDER);
+            Path notices = backUp(old);
             String money =
                     " --file=" + Files.writeString(files.resolve("money.csv"), "account,asset,amount\n1,USD,1\n");
 
@@ -92,12 +94,12 @@ class OldClusterTest {
                 for (String command : List.of(
                         "pair state BTC-USD open",
                         "pair state BTC-USD post-only",
-                        "pair state BTC-USD auction --reference-price=100",
-                        "withdraw --batch=out" + money)) {
+                        "pair state BTC-USD auction --reference-price=100")) {
                     assertThat(restored.run(command).err())
                             .as(command)
                             .contains("the old cluster could not be told to stop");
                 }
+                assertThat(restored.run("withdraw --batch=out" + money).err()).contains("withdrawals are off");
                 assertThat(restored.succeed("pair list") + restored.succeed("balances"))
                         .isEqualTo(before);
 
@@ -111,6 +113,88 @@ class OldClusterTest {
                 assertThat(notices).as("posted only once").doesNotExist();
             }
         }
+    }
+
+    @Test
+    void aPaymentOverHttpByAnotherPartitionEndsItFirst() throws IOException, InterruptedException {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2")) {
+            Path notices = backUp(old);
+
+            try (TestCluster restored = restore("restored");
+                    HttpClient http = HttpClient.newHttpClient()) {
+                restored.succeed("up");
+                Listing halves = new Listing(2, 1, List.of(), List.of());
+                long account = LongStream.iterate(1, each -> each + 1)
+                        .filter(each -> halves.partitionOf(each) == 1)
+                        .findFirst()
+                        .orElseThrow();
+                Credential key = restored.folder.operator();
+                HttpRequest payment = HttpRequest.newBuilder(
+                                URI.create(restored.folder.url(Objects.requireNonNull(restored.folder
+                                                .member("gateway-0")
+                                                .endpoints()
+                                                .http()))
+                                        + "/v1/withdrawals"))
+                        .header("Authorization", "Bearer " + key.id() + ":" + key.secret())
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString("""
+                                {"reference": "out", "account": %d, "asset": "USD", "amount": "1"}""".formatted(account)))
+                        .build();
+
+                int status;
+                do {
+                    status = http.send(payment, HttpResponse.BodyHandlers.discarding())
+                            .statusCode();
+                } while (status == 504);
+
+                assertThat(status).isEqualTo(200);
+                assertThat(notices).isNotEmptyDirectory();
+            }
+        }
+    }
+
+    @Test
+    void whereFundsCannotPostTheNoticeAnOperatorDoesOrVouches() {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            Path notices = backUp(old);
+
+            try (TestCluster restored = restore("vouched")) {
+                ClusterFolder.deleteTree(restored.folder.path().resolve("credentials/predecessors"));
+                restored.succeed("up");
+                assertThat(restored.run("venue open").err()).contains("venue end-old-cluster");
+                assertThat(restored.run("venue end-old-cluster").err()).contains("--without-notice");
+
+                restored.succeed("venue end-old-cluster --without-notice");
+                restored.succeed("venue open");
+                assertThat(restored.succeed("operations")).contains("vouch that the old cluster is stopped");
+                assertThat(notices).doesNotExist();
+            }
+
+            // A venue that never opened hands its old cluster on to the next.
+            try (TestCluster restored = restore("unopened")) {
+                restored.succeed("up");
+                ClusterFolder.deleteTree(files.resolve("backup"));
+                restored.succeed("backup", "--to=" + files.resolve("backup"));
+            }
+            try (TestCluster restored = restore("posted")) {
+                Path packed = files.resolve("packed");
+                restored.succeed(
+                        "pack " + restored.folder.members().getFirst().address().host(), "--to=" + packed);
+                assertThat(packed.resolve("credentials/predecessors")).isNotEmptyDirectory();
+                restored.succeed("up");
+                restored.succeed("venue end-old-cluster");
+                assertThat(notices).isNotEmptyDirectory();
+                restored.succeed("audit");
+            }
+        }
+    }
+
+    /** Leaves it stopped, and returns where its notices would be. */
+    private Path backUp(TestCluster old) {
+        old.upAndFund();
+        old.succeed("backup", "--to=" + files.resolve("backup"));
+        old.succeed("down");
+        return old.folder.archiveDir().resolve(EndNotices.FOLDER);
     }
 
     private TestCluster restore(String name, String... options) {

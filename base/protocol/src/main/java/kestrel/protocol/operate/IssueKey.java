@@ -5,6 +5,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 
@@ -17,6 +18,11 @@ public record IssueKey(Key key) implements Operation {
     @Override
     public Kind kind() {
         return Kind.ISSUE_KEY;
+    }
+
+    @Override
+    public Rulebook since() {
+        return key.access() == Key.Access.RISK ? Rulebook.V0_6 : Operation.super.since();
     }
 
     @Override

@@ -44,7 +44,8 @@ public interface Operation {
         CHANGE_GUARDS(ChangeGuards::read),
         FINALIZE_UPGRADE(FinalizeUpgrade::read),
         SET_REFERENCE(SetReference::read),
-        WITH_REFERENCE(WithReference::read);
+        WITH_REFERENCE(WithReference::read),
+        END_OLD_CLUSTER(EndOldCluster::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

@@ -130,5 +130,9 @@ public enum MessageType {
     /** From a funds member to those that watch it: the venue has moved to its other site. */
     SITE_ENDED,
     /** The sender's secrets have changed, and it signs the link's handshake with those that it has now. */
-    PROVE_AGAIN
+    PROVE_AGAIN,
+    /** Asks a funds member of a restored venue to post the notice that ends the old cluster. */
+    POST_END_NOTICE,
+    /** To the first partition's leader: the old cluster has had its notice, and the time to see it. */
+    OLD_CLUSTER_ENDED
 }

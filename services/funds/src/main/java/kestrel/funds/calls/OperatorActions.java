@@ -16,6 +16,8 @@ import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
@@ -85,7 +87,7 @@ public final class OperatorActions {
         if (state.partition != 0
                 || key == null
                 || key.revoked()
-                || key.access() != Key.Access.OPERATE
+                || !key.access().includes(Key.Access.RISK)
                 || !call.operation().isAllowed(key)) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
             return;
@@ -133,7 +135,7 @@ public final class OperatorActions {
 
     public void readVenue(Caller caller, Envelope sender, Call.ReadVenue call) {
         Venue venue = Objects.requireNonNull(state.venue());
-        if (sender.access != Key.Access.OPERATE) {
+        if (!sender.has(Key.Access.RISK)) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
         } else if (venue.version() < call.leastVersion()) {
             outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
@@ -153,6 +155,9 @@ public final class OperatorActions {
         // Either step may be declined, and then neither is made.
         requireActive(both);
         requireRoom(both.applyTo(venue), venue, both.change() instanceof ListPair);
+        if (awaitsFence(both.applyTo(venue))) {
+            return Decisions.UNDECIDED;
+        }
         long version = venue.version();
         for (Operation step : both.steps(venue.listing())) {
             version = carryOut(key, step, Objects.requireNonNull(state.venue()));
@@ -197,6 +202,10 @@ public final class OperatorActions {
             Declined.unless(
                     fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
         }
+        if (awaitsFence(next)) {
+            return Decisions.UNDECIDED;
+        }
+
         next = next.nextVersion();
         frozenSince = next.frozen().size() > venue.frozen().size() ? next.version() : frozenSince;
         configure.accept(next);
@@ -204,6 +213,25 @@ public final class OperatorActions {
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));
         prompts.onOperated(operation, venue.listing());
         return next.version();
+    }
+
+    /** Ending the old cluster is for good, so this comes after every other reason to decline. */
+    private boolean awaitsFence(Venue next) {
+        if (!next.owesFence() || isShut(next.listing())) {
+            return false;
+        }
+        Optional<String> failure = context.endOldCluster();
+        Declined.unless(
+                failure.isEmpty(),
+                "the venue stays halted, since the old cluster could not be told to stop: " + failure.orElse("")
+                        + ". Try again, or run kestrel venue end-old-cluster");
+        return true;
+    }
+
+    private static boolean isShut(Listing listing) {
+        return listing.isHalted()
+                && listing.pairs().stream()
+                        .allMatch(pair -> pair.state() == PairState.HALTED || pair.state() == PairState.CANCEL_ONLY);
     }
 
     private void requireFirmMay(Key key, SetFrozen set) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import kestrel.funds.Barriers;
@@ -152,6 +153,14 @@ public final class TransferRequests {
         return state.balances.hasRoomFor(row.account(), row.asset(), capacity.limits()) ? null : Reason.AT_CAPACITY;
     }
 
+    /** For a withdrawal that nothing else stands against, since ending the old cluster is for good. */
+    private @Nullable Reason awaitFence() {
+        if (!Objects.requireNonNull(state.venue()).owesFence()) {
+            return null;
+        }
+        return context.endOldCluster().isPresent() ? Reason.VENUE_HALTED : Reason.NOT_READY;
+    }
+
     private final class Chunk {
         private final Caller caller;
         private final String keyId;
@@ -203,6 +212,7 @@ public final class TransferRequests {
                 }
                 Row row = nextRow();
                 Reason reason = check(row);
+                reason = reason == null && row.units() < 0 ? awaitFence() : reason;
                 if (reason == null) {
                     renewDeadline();
                     transfer.reference = call.batchId();

@@ -1,0 +1,28 @@
+package kestrel.replication.watch;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/** The archives of the cluster that a restored venue takes the place of, as one host reaches them. */
+@FunctionalInterface
+public interface OldArchives {
+    OldArchives UNKNOWN = () -> Posting.failed("this process knows of no old archive");
+
+    /** Puts the notice in every one, and blocks until that is durable. */
+    Posting post();
+
+    /** The failure is empty if all have the notice. */
+    record Posting(int archives, String failure) {
+        public static Posting failed(String why) {
+            return new Posting(0, why);
+        }
+
+        Encoder encode() {
+            return new Encoder().varint(archives).text(failure);
+        }
+
+        static Posting read(Decoder in) {
+            return new Posting(in.count(), in.text());
+        }
+    }
+}

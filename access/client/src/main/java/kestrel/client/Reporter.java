@@ -346,7 +346,7 @@ final class Reporter {
     }
 
     private void onLadder(LadderChange change) {
-        if (change.cause == LadderChange.Cause.TRIP) {
+        if (change.trip() != null) {
             onPulled(change);
             return;
         }
@@ -378,7 +378,7 @@ final class Reporter {
         matching(event, pull.account, quoteId).pair = pull.pair;
         report.pairSeq = pull.pairSeq;
         report.side = null;
-        report.removal = Removal.PROTECTION;
+        report.removal = pull.trip();
         return report;
     }
 

@@ -1,5 +1,7 @@
 package kestrel.fix;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,9 +50,9 @@ final class QuoteMessage {
     /** Each symbol's quote, after its protect if the message sets the protection. */
     List<Part> parts(Ticket ticket) {
         List<Part> parts = new ArrayList<>();
-        ladders.forEach((symbol, ladder) -> {
+        Set<Integer> limitedAssets = new HashSet<>(); ladders.forEach((symbol, ladder) -> {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
-            if (message.has(Kestrel.PROTECTION_QUANTITY) || message.has(Kestrel.PROTECTION_WINDOW)) {
+            if (message.has(Kestrel.PROTECTION_QUANTITY) || message.has(Kestrel.PROTECTION_VALUE) || message.has(Kestrel.PROTECTION_WINDOW)) {
                 long id = Ids.of(ticket.origin + "\1" + ticket.clOrdId + "\1" + symbol);
                 Request protect = new Request()
                         .protect(
@@ -60,12 +62,9 @@ final class QuoteMessage {
                                 0,
                                 message.number(Kestrel.PROTECTION_WINDOW, 0, Long.MAX_VALUE));
                 Reason fault = new TermsReader().read(protect, new Limit(message), markets);
-                if (fault == null) {
-                    parts.add(new Part(symbol, protect));
-                } else {
-                    // The maker did not mean to quote unprotected.
-                    Quotes.fail(quote, fault);
-                }
+                if (fault != null) { // The maker did not mean to quote unprotected.
+Quotes.fail(quote, fault); }
+else if (!message.has(Kestrel.PROTECTION_VALUE) || (quote.pair >= 0 && limitedAssets.add(markets.pair(quote.pair).quote()))) { parts.add(new Part(symbol, protect)); }
             }
             parts.add(new Part(symbol, quote));
         });
@@ -118,12 +117,12 @@ final class QuoteMessage {
     private record Limit(Fields message) implements TermsReader.Stated {
         @Override
         public boolean has(TermsReader.Part part) {
-            return part == TermsReader.Part.QUANTITY;
-        }
+            return message.has(tagOf(part)); }
 
         @Override
         public Amount amount(TermsReader.Part part) {
-            return Terms.amountOf(Kestrel.PROTECTION_QUANTITY, message.value(Kestrel.PROTECTION_QUANTITY));
-        }
+            return Terms.amountOf(tagOf(part), message.value(tagOf(part))); }
+
+private static int tagOf(TermsReader.Part part) { return part == TermsReader.Part.VALUE ? Kestrel.PROTECTION_VALUE : Kestrel.PROTECTION_QUANTITY; }
     }
 }

@@ -45,7 +45,7 @@ enum Field {
     AMOUNT,
     BIDS,
     ASKS,
-    WINDOW_MS;
+    WINDOW_MS, VALUE;
 
     enum OrderType {
         LIMIT,

@@ -235,7 +235,7 @@ final class Fields implements TermsReader.Stated {
         return switch (part) {
             case PRICE -> Field.PRICE;
             case QUANTITY -> Field.QUANTITY;
-            case MAX_SPEND -> Field.MAX_SPEND;
+            case VALUE -> Field.VALUE; case MAX_SPEND -> Field.MAX_SPEND;
         };
     }
 

@@ -1,5 +1,6 @@
 package kestrel.web;
 
+import static kestrel.web.Field.VALUE;
 import static kestrel.web.Field.ACCOUNT;
 import static kestrel.web.Field.AMOUNT;
 import static kestrel.web.Field.ASKS;
@@ -57,8 +58,7 @@ enum Operation {
     PROTECT(
             "POST",
             "/v1/protects",
-            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, QUANTITY),
-            mask(WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR), mask(QUANTITY, VALUE, WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)),
     MASS_CANCEL(
             "POST",
             "/v1/mass-cancels",

@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import org.jspecify.annotations.Nullable;
 /**
  * One step in the life of an account's ladder on a pair: the levels that it ended or left out, and all that stand after it.
  * A whole quote is one such record, so its levels cost funds and the gateways little more than a copy. Mutable, for reuse.
@@ -15,6 +16,8 @@ public final class LadderChange {
         PROTECT,
         /** The protection has pulled the ladder. It belongs to no request, and has a pair sequence number of its own. */
         TRIP,
+/** The same, for a {@link ValueLimit}. */
+VALUE_TRIP,
         /** What a client reads for a cause of a later release. The venue never writes it. */
         OTHER
     }
@@ -43,7 +46,10 @@ public final class LadderChange {
         return this;
     }
 
-    /** Units of the asset that the side pays, which go back from locked to available. */
+    /** Which protection has pulled the ladder, or null if the change belongs to a request. */
+public @Nullable Removal trip() { return cause == Cause.TRIP ? Removal.PROTECTION : cause == Cause.VALUE_TRIP ? Removal.VALUE_LIMIT : null; }
+
+/** Units of the asset that the side pays, which go back from locked to available. */
     public long released(Side side) {
         return released[side.ordinal()];
     }

@@ -26,7 +26,9 @@ public enum LaneRecord {
     /** A trade of an uncross, with the terms of its later order. {@link ResultReader} gives it as a {@link #TRADE}. */
     CROSS,
     /** A {@link LadderChange}, in a shard's log. */
-    LADDER;
+    LADDER,
+/** A {@link ValueLimit} in a slice, and its answer in a shard's log, which {@link ResultReader} gives as a {@link #PROMPT}. */
+VALUE_LIMIT;
 
     static final int ESCAPE = 7 << 5;
 

@@ -39,7 +39,9 @@ public enum OrderField implements Field {
     /** On a quote: the units of the base asset that its asks added to the account's locks. */
     LOCKED_BASE(Part.DECISION, Rulebook.V0_6),
     /** On a protect: how long a fill counts. */
-    WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6);
+    WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6),
+/** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
+BY_VALUE(Part.TERMS, Rulebook.V0_6);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -83,7 +85,7 @@ public enum OrderField implements Field {
     private boolean appliesTo(Action action) {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME -> action == Action.QUOTE;
-            case WINDOW_MILLIS -> action == Action.PROTECT;
+            case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
             default -> true;
         };
     }

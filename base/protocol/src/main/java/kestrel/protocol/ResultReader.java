@@ -34,6 +34,8 @@ public final class ResultReader {
     public Subject subject = Subject.REQUEST;
     public Outcome outcome = Outcome.FILLED;
     public @Nullable Detail detail;
+/** What a {@code PROMPT} answers, unless that is a {@link Prompt}. */
+public @Nullable ValueLimit valueLimit;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
@@ -128,7 +130,7 @@ public final class ResultReader {
             case TRADE -> trade.read(in);
             case RESTING -> readResting();
             case DONE -> readDone(firstByte);
-            case LADDER -> unrequested = ladder.read(in).cause == LadderChange.Cause.TRIP;
+            case LADDER -> unrequested = ladder.read(in).trip() != null;
             default -> {
                 return readUnrequested(kind);
             }
@@ -166,7 +168,7 @@ public final class ResultReader {
         continued = false;
         unrequested = true;
         switch (kind) {
-            case PROMPT -> {}
+            case PROMPT, VALUE_LIMIT -> { valueLimit = kind == LaneRecord.PROMPT ? null : ValueLimit.read(in); return LaneRecord.PROMPT; }
             case PHASE -> phase = PhaseChange.read(in);
             case CROSS -> {
                 pairSeq = in.varint();

@@ -60,7 +60,10 @@ public final class SliceWriter {
         prompt.write(LaneRecord.PROMPT.start(output()));
     }
 
-    public void resume() {
+    /** A shard may get it before any pair, so it has the salt too. */
+public void valueLimit(ValueLimit limit, long salt) { limit.write(LaneRecord.VALUE_LIMIT.start(output()).varint(salt)); }
+
+public void resume() {
         LaneRecord.RESUME.start(output());
     }
 

@@ -22,7 +22,7 @@ public final class FillLimits {
     /** Each new fill has this many others looked at, so that those of a limit which has fallen quiet go too. */
     private static final int SWEPT_PER_FILL = 2;
 
-    public static final int BYTES = RecordTable.bytesPerRecord(NEXT + 1);
+    
 
     private final RecordTable limits;
     /** By the limit's slot and the fill's number. */
@@ -56,10 +56,14 @@ public final class FillLimits {
         return limits.size() > 0 && limits.get(limits.find(account, scope), TRIPPED) != 0;
     }
 
-    /** Returns whether this fill trips the limit, if there is one. */
+    public boolean isCounting(long account, long scope) { return counting(account, scope) != NONE; }
+
+/** For a limit that was reached elsewhere. Returns false if there is none, or if it had tripped already. */
+public boolean trip(long account, long scope) { int limit = counting(account, scope); if (limit != NONE) { limits.set(limit, TRIPPED, 1); } return limit != NONE; }
+
+/** Returns whether this fill trips the limit, if there is one. */
     public boolean count(long account, long scope, long amount, long micros) {
-        int limit = limits.size() == 0 ? NONE : limits.find(account, scope);
-        if (limit == NONE || limits.get(limit, TRIPPED) != 0) {
+        int limit = counting(account, scope); if (limit == NONE) {
             return false;
         }
         forgetUpTo(limit, micros - limits.get(limit, WINDOW_MICROS));
@@ -78,7 +82,9 @@ public final class FillLimits {
         return false;
     }
 
-    private void sweepSome(long micros) {
+    private int counting(long account, long scope) { int limit = limits.size() == 0 ? NONE : limits.find(account, scope); return limits.get(limit, TRIPPED) == 0 ? limit : NONE; }
+
+private void sweepSome(long micros) {
         for (int i = 0; i < SWEPT_PER_FILL; i++) {
             int fill = (int) (sweep.get(0) + 1) % fills.slotLimit();
             sweep.set(0, fill);

@@ -37,7 +37,10 @@ final class ReportBatch {
     /** In place of a detail's code. */
     private static final int IN_UNCROSS = -1;
 
-    private static final int BY_PROTECTION = -2;
+    /** A removal's code is its ordinal, counted down from this. */
+private static final int FIRST_REMOVAL = -2;
+
+private static final List<String> REMOVAL_WORDS = words(Removal.values());
 
     private static final Side[] SIDES = Side.values();
     private static final List<String> EVENT_WORDS = words(EVENTS);
@@ -128,7 +131,7 @@ final class ReportBatch {
         fields[at + 9] = report.timeMicros;
         fields[at + 10] = report.inUncross
                 ? IN_UNCROSS
-                : report.removal == Removal.PROTECTION ? BY_PROTECTION : code(report.detail);
+                : report.removal != null ? FIRST_REMOVAL - report.removal.ordinal() : code(report.detail);
         fields[at + 11] = report.event == Event.ACCEPTED ? report.lockedBase : report.levelPrice;
     }
 
@@ -184,8 +187,7 @@ final class ReportBatch {
                 switch (detail) {
                     case 0 -> "";
                     case IN_UNCROSS -> "uncross";
-                    case BY_PROTECTION -> "protection";
-                    default -> DETAIL_WORDS.get(detail - 1);
+                    default -> detail < 0 ? REMOVAL_WORDS.get(FIRST_REMOVAL - detail) : DETAIL_WORDS.get(detail - 1);
                 });
         long ofQuote = fields[at + 11];
         if (event == Event.ACCEPTED && ofQuote != 0) {

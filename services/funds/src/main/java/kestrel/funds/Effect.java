@@ -14,10 +14,12 @@ final class Effect {
     enum Kind {
         /** An order, the asset that it receives, the fee, its seat; then price, lots, stamp and trade sequence number. */
         FILL,
-        /** The pair, the account, the level's price as the id, and the fee; then its side, and the trade's price and lots. */
+        /** The pair, the account, the level's price as the id, and the fee; then its side, and the trade's price, lots and time. */
         LEVEL_FILL,
         /** Only a tail: the result of a {@link kestrel.protocol.LadderChange}. */
         LADDER,
+/** An account and an asset, whose limit the shard has set. */
+VALUE_LIMIT,
         /** An asset and units, of another partition's account's fee. */
         FEE,
         /** An order and units. */

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.ValueLimit;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.funds.Effect.Kind;
@@ -100,7 +101,7 @@ final class EffectWriter implements FeedbackReducer {
                 }
                 case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
                 case DONE -> onDone(request);
-                case PROMPT -> ownRequests += count(Listing.FEE_ACCOUNT);
+                case PROMPT -> ownRequests += results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
                 case LADDER -> onLadder();
                 case PHASE -> onPhase(results.phase());
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
@@ -229,7 +230,7 @@ final class EffectWriter implements FeedbackReducer {
 
     private void onFill(long account, long clientOrderId, Side side, long fee, long stamp) {
         if (owns(account) && (side == results.request.side ? results.trade.takerIsLevel : results.trade.makerIsLevel)) {
-            onLevelFill(account, side, fee);
+            onLevelFill(account, side, fee, stamp);
         } else if (owns(account)) {
             int effect = write(Kind.FILL, pair().receivedAsset(side), account, clientOrderId, fee);
             int seat = side == results.request.side ? Effect.TAKER : Effect.MAKER;
@@ -243,11 +244,13 @@ final class EffectWriter implements FeedbackReducer {
         }
     }
 
-    private void onLevelFill(long account, Side side, long fee) {
+    private int onAnswered(ValueLimit limit) { if (!limit.trips() && owns(limit.account())) { write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0); } return count(limit.account()); }
+
+private void onLevelFill(long account, Side side, long fee, long stamp) {
         Trade trade = results.trade;
         long levelPrice = side == results.request.side ? results.request.price : trade.makerPrice();
         int effect = write(Kind.LEVEL_FILL, results.request.pair, account, levelPrice, fee);
-        Effect.endTail(out.code(side).i64(trade.price).i64(trade.quantity), effect);
+        Effect.endTail(out.code(side).i64(trade.price).i64(trade.quantity).i64(trade.timeMicros(stamp)), effect);
     }
 
     private void onLadder() {

@@ -1,5 +1,8 @@
 package kestrel.funds;
 
+import kestrel.protocol.Pair;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.ValueLimit;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.calls.DepositRoom;
@@ -84,7 +87,7 @@ final class Feedback {
                 yield 0;
             }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
-            case LEVEL_FILL, LADDER, FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
+            case LEVEL_FILL, LADDER, VALUE_LIMIT, FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
         };
     }
 
@@ -96,7 +99,7 @@ final class Feedback {
         switch (effect.kind()) {
             case FILL -> fill(findOrder(), effect.tail(tail));
             case LEVEL_FILL -> fillLevel(effect.tail(tail));
-            case LADDER -> recorder.changeLadder(effect.tail(tail));
+            case LADDER -> onChanged(recorder.changeLadder(effect.tail(tail))); case VALUE_LIMIT -> recorder.answerValueLimit(effect.account(), effect.subject(), effect.lane());
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
             case END -> recorder.end(order(), effect.units());
@@ -139,9 +142,14 @@ final class Feedback {
     private void fillLevel(Decoder terms) {
         int standIn = state.quotes.standIn(effect.account(), effect.subject());
         Invariant.check(standIn != NONE, "a level that trades has a ladder");
-        recorder.fillLevel(
-                standIn, terms.flag() ? Side.SELL : Side.BUY, effect.id(), terms.i64(), terms.i64(), effect.units());
-    }
+        Side side = terms.flag() ? Side.SELL : Side.BUY; long price = terms.i64(); long lots = terms.i64();
+recorder.fillLevel(standIn, side, effect.id(), price, lots, effect.units());
+Pair pair = state.pair(effect.subject());
+if (state.quotes.values.watches(effect.account(), pair.quote(), pair.shard()) && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), terms.i64())) { recorder.send(ValueLimit.trip(effect.account(), pair.quote())); } }
+
+/** One shard's fills can reach a limit although the sum does not, if another shard's later fills have moved the window on. */
+private void onChanged(LadderChange change) { Pair pair = state.pair(change.pair);
+if (change.cause == LadderChange.Cause.VALUE_TRIP && state.quotes.values.watches(change.account, pair.quote(), pair.shard())) { recorder.send(ValueLimit.trip(change.account, pair.quote())); } }
 
     private void endTracked(int order, Decoder terms) {
         if (state.orders.isOnce(order)) {

@@ -1,5 +1,8 @@
 package kestrel.funds;
 
+import kestrel.state.FillLimits;
+import java.util.stream.IntStream;
+import kestrel.protocol.ValueLimit;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.Admission.Verdict;
@@ -49,11 +52,11 @@ final class QuoteAdmission {
             return accept(from, isKnown && hasRoom && isNewest(request) ? request : Quotes.outdate(request));
         } else if (!isKnown) {
             return admission.reject(from, request, Reason.UNKNOWN_ACCOUNT);
-        } else if (!hasRoom) {
+        } else if (request.get(OrderField.BY_VALUE) != 0) { return decideValueLimit(from, request, pair); } else if (!hasRoom) {
             return admission.deny(from, request, Reason.AT_CAPACITY);
         } else if (request.action == Action.PROTECT) {
             return accept(from, request);
-        } else if (quotes.quoters.hasTripped(quoter)) {
+        } else if (quotes.quoters.hasTripped(quoter) || quotes.values.sums.hasTripped(request.account, pair.quote())) {
             return admission.reject(from, request, Reason.PROTECTION_TRIPPED);
         }
         return isNewest(request)
@@ -61,7 +64,18 @@ final class QuoteAdmission {
                 : accept(from, Quotes.outdate(request));
     }
 
-    private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
+    /** Every shard keeps a row for it, and gets a request. */
+private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
+int shards = state.listing().shards();
+FillLimits sums = quotes.values.sums;
+boolean isNew = !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
+if (isNew && (long) sums.size() * shards >= capacity.limits().openOrders() / ORDERS_PER_QUOTER) { return admission.deny(from, protect, Reason.AT_CAPACITY); }
+else if (IntStream.range(0, shards).anyMatch(shard -> state.lanes.backlog(shard) >= 2L * capacity.limits().shardBacklog())) { return admission.deny(from, protect, Reason.OVERLOADED); }
+from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
+recorder.send(new ValueLimit(protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
+return accept(from, protect); }
+
+private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
         int ladder = quotes.ladders.find(quote.account, quote.pair);
         if (quotes.inFlight(pair.shard()) * BACKLOG_PER_QUOTE
                 >= capacity.limits().shardBacklog()) {

@@ -1,5 +1,9 @@
 package kestrel.funds;
 
+import kestrel.protocol.ValueLimit;
+import java.util.List;
+import kestrel.protocol.OrderField;
+import kestrel.funds.tables.ValueLimits;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.tables.Ladders;
@@ -27,7 +31,7 @@ final class QuoteState {
     private static final Side[] SIDES = Side.values();
 
     final Quoters quoters;
-    final Ladders ladders;
+    final Ladders ladders; final ValueLimits values;
 
     private final FundsState state;
     /** The quotes with levels that each shard has yet to answer. */
@@ -39,7 +43,7 @@ final class QuoteState {
         this.state = state;
         quoters = new Quoters(memory);
         ladders = new Ladders(memory);
-        inFlight = memory.newArray();
+        inFlight = memory.newArray(); values = new ValueLimits(memory, state.lanes);
     }
 
     long inFlight(int shard) {
@@ -57,7 +61,7 @@ final class QuoteState {
     /** For a quote or a protect. Returns the stand-in of a new ladder, or NONE. */
     int accept(Request request, long ticket) {
         if (request.action == Action.PROTECT) {
-            quoters.startProtect(quoters.open(request.account, request.pair));
+            if (request.get(OrderField.BY_VALUE) == 0) { quoters.startProtect(quoters.open(request.account, request.pair)); }
         } else if (Quotes.verdict(request) != Outcome.TOO_LATE) {
             quoters.setLastNumber(quoters.open(request.account, request.pair), Quotes.number(request));
             if (request.placesLevels()) {
@@ -68,7 +72,11 @@ final class QuoteState {
         return NONE;
     }
 
-    /** The next quote will find nothing locked. */
+    void onSent(ValueLimit limit) {
+values.onSent(limit, state.listing().shards());
+for (Pair pair : limit.trips() ? state.listing().pairs() : List.<Pair>of()) { if (pair.quote() == limit.asset()) { onPulling(limit.account(), pair.id()); } } }
+
+/** The next quote will find nothing locked. */
     void onPulling(long account, int pair) {
         int ladder = ladders.find(account, pair);
         if (ladder != NONE) {
@@ -87,7 +95,7 @@ final class QuoteState {
             }
             case PROTECT -> quoters.endProtect(quoters.open(change.account, change.pair));
             case TRIP -> onTrip(change.account, change.pair);
-            case REQUEST, OTHER -> {}
+            case REQUEST, VALUE_TRIP, OTHER -> {}
         }
         if (ladder == NONE) {
             return;

@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import java.util.Objects;
+import kestrel.protocol.ValueLimit;
 import java.util.Arrays;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
@@ -37,6 +39,9 @@ public final class Recorder {
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
+/** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
+private long salt;
+
     private final LadderChange ladderChange = new LadderChange();
 
     // The last record, if it ends in a count that the next change of the same kind could raise.
@@ -369,14 +374,28 @@ public final class Recorder {
         endLadderIfOver(standIn);
     }
 
-    void changeLadder(Decoder result) {
+    void send(ValueLimit limit) {
+limit.write(Change.VALUE_LIMIT_SENT.start(body));
+salt = salt != 0 ? salt : Objects.requireNonNull(state.venue()).digestOfKeys();
+for (int shard = 0; shard < state.listing().shards(); shard++) { slice(shard).valueLimit(limit, salt); barriers.onSending(shard, limit.account()); }
+state.quotes.onSent(limit); }
+
+void answerValueLimit(long account, int asset, int shard) {
+Change.VALUE_LIMIT_ANSWERED.start(body).varint(account).varint(asset).varint(shard); state.quotes.values.onSettingAnswered(account, asset, shard); }
+
+/** Returns whether it trips the account's limit. */
+boolean countValue(long account, int asset, long units, long micros) {
+Change.VALUE_COUNTED.start(body).varint(account).varint(asset).varint(units).varint(micros); return state.quotes.values.sums.count(account, asset, units, micros); }
+
+/** Returns the change, which lasts until the next call. */
+LadderChange changeLadder(Decoder result) {
         Change.LADDER_CHANGED.start(body).raw(result.array(), result.offset(), result.remaining());
         int standIn = state.quotes.standIn(ladderChange.readResult(result).account, ladderChange.pair);
         if (standIn != RecordTable.NONE) {
             finder.onChanging(standIn);
         }
         state.quotes.apply(ladderChange);
-        endLadderIfOver(standIn);
+        endLadderIfOver(standIn); return ladderChange;
     }
 
     private void endLadderIfOver(int standIn) {

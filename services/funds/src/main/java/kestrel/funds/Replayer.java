@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.ValueLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -193,7 +194,9 @@ final class Replayer {
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.fill(count(), number(), number(), number());
             case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
-            case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case VALUE_LIMIT_SENT -> state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
+case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
+case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number()); case FEE_COLLECTED -> state.collectFee(count(), count(), number());
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
                 int order = count();

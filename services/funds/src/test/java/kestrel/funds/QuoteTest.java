@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import kestrel.protocol.Side;
+import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,7 +139,28 @@ class QuoteTest extends Story {
         assertThat(openIds()).containsExactly(4L);
     }
 
-    @Test
+    @Test void aLimitByValueIsExactWithinAShardAndReachesTheOthers() {
+quoteTwoShardsUnderALimitOf(30);
+
+answers(new Request().market(BOB, 1, BTC_USD, Side.SELL, 20, 0));
+
+assertThat(venue.settlement.total(ANN, FakeVenue.BTC)).isEqualTo(5); assertThat(openIds()).isEmpty();
+assertThat(answers(protect(4), bid(5, 10, 1), limitByValue(6, 30), bid(7, 1, 1))).containsExactly("locked 0", "protection_tripped", "locked 0", "locked 1"); assertThat(openIds()).contains(7L); }
+
+@Test void fillsOnSeveralShardsAddUpAcrossAFailover() {
+quoteTwoShardsUnderALimitOf(30);
+answers(sell(1, BTC_USD, 10, 2)); failOver(); assertThat(openIds()).hasSize(3);
+
+answers(sell(2, ETH_USD, 10, 1)); assertThat(openIds()).isEmpty(); }
+
+@Test void fillsFromBeforeALimitWasSetAgainDoNotTripIt() {
+quoteTwoShardsUnderALimitOf(30);
+
+answers(sell(1, BTC_USD, 10, 3), limitByValue(4, 30));
+
+assertThat(openIds()).containsExactly(3L); assertThat(answers(bid(5, 10, 1))).containsExactly("locked 10"); }
+
+@Test
     void aRepeatIsToldFromAnotherLadderUnderItsIdEvenIfItFailed() {
         RequestOptions once = RequestOptions.NONE.withOnce();
         answers(bid(1, 10, 500).with(once));
@@ -176,7 +199,11 @@ class QuoteTest extends Story {
                 .containsExactly("bad_time", "bad_quantity");
     }
 
-    private static Request protect(long id) {
+    private void quoteTwoShardsUnderALimitOf(long units) { answers(limitByValue(1, units), quote(2, Ladder.builder().bid(10, 5).bid(9, 5)), new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build())); }
+
+private static Request limitByValue(long id, long units) { return new Request().protectByValue(ANN, id, BTC_USD, units, 60_000); }
+
+private static Request protect(long id) {
         return new Request().protect(ANN, id, BTC_USD, 3, 1000);
     }
 

@@ -453,9 +453,9 @@ final class Matcher {
         endOrder(request, Outcome.EXPIRED);
     }
 
-    private @Nullable Detail whyMarketStopped(Pair pair, Side side) {
+    private Detail whyMarketStopped(Pair pair, Side side) {
         long best = books.bestPrice(pair.id(), side.opposite());
-        return best == 0 ? null : PriceLimits.isBeyond(side, best, limit) ? Detail.BAND : Detail.BUDGET;
+        return best == 0 ? Detail.EMPTY_BOOK : PriceLimits.isBeyond(side, best, limit) ? Detail.BAND : Detail.BUDGET;
     }
 
     /** Returns false if the order being matched may meet no more makers of this kind. */

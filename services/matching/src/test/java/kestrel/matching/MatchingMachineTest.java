@@ -1,5 +1,6 @@
 package kestrel.matching;
 
+import kestrel.protocol.ValueLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -190,7 +191,7 @@ class MatchingMachineTest {
                     writer.prompt(prompt);
                     reference.prompt(prompt);
                 }
-                Request request = flow.next();
+                if (random.nextInt(30) == 0) { ValueLimit limit = flow.valueLimit(); writer.valueLimit(limit, 0); reference.take(limit); } Request request = flow.next();
                 writer.request(request);
                 reference.process(request);
             }

@@ -1,5 +1,6 @@
 package kestrel.matching;
 
+import kestrel.protocol.ValueLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -65,7 +66,9 @@ final class RandomFlow {
         return new Prompt(pick(pairs).id(), random.nextInt(4) == 0, reference);
     }
 
-    Request next() {
+    ValueLimit valueLimit() { return new ValueLimit(1L + random.nextInt(accounts), 0, random.nextInt(5) == 0, random.nextInt(200) * (lowestPrice + priceRange), pick(MILLIS)); }
+
+Request next() {
         int dice = random.nextInt(13);
         Request request = dice >= 10 ? quoteOrProtect() : placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
         request.number = lastId;

@@ -1,5 +1,6 @@
 package kestrel.matching;
 
+import kestrel.protocol.ValueLimit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,16 +88,17 @@ final class ReferenceShard {
 
     private record Print(int pair, long micros, long price) {}
 
-    private record Owner(long account, int pair) {}
+    /** The scope is a pair, or the complement of a quote asset. */
+private record Owner(long account, int scope) {}
 
-    /** An account's protection on a pair. */
-    private static final class Guard {
-        long lots;
-        long windowMicros;
-        boolean tripped;
-        /** Lots by time. */
-        final Map<Long, Long> fills = new HashMap<>();
-    }
+    private static final class Guard { final long most; final long windowMillis; final Map<Long, Long> fillsByTime = new HashMap<>(); boolean tripped;
+
+Guard(long most, long windowMillis) { this.most = most; this.windowMillis = windowMillis; }
+
+boolean trips(long amount, long now) { fillsByTime.merge(now, amount, Long::sum); fillsByTime.keySet().removeIf(micros -> now - micros >= 1000 * windowMillis);
+return fillsByTime.values().stream().reduce(0L, Long::sum) >= most && trip(); }
+
+boolean trip() { boolean isNews = most > 0 && !tripped; tripped |= isNews; return isNews; } }
 
     private final Map<Owner, Guard> guards = new HashMap<>();
     /** Those that the request or uncross at hand has caused. */
@@ -267,7 +269,7 @@ final class ReferenceShard {
         if (order.open() == 0) {
             end(order, subject, Outcome.FILLED);
         } else if (order.tif == TimeInForce.IOC) {
-            if (order.market && !opposite(order).isEmpty()) {
+            if (order.market && opposite(order).isEmpty()) { out.detail(Detail.EMPTY_BOOK); } else if (order.market) {
                 out.detail(makers.contains(opposite(order).getFirst()) ? Detail.BUDGET : Detail.BAND);
             }
             end(order, subject, Outcome.EXPIRED);
@@ -434,7 +436,7 @@ final class ReferenceShard {
         }
         Stream.of(maker, taker)
                 .filter(order -> order.level)
-                .forEach(level -> guard(level, lots, !inUncross && taker.tif != TimeInForce.FOK));
+                .forEach(level -> guard(level, trade, !inUncross && taker.tif != TimeInForce.FOK));
     }
 
     private Outcome quote(Request quote) {
@@ -446,7 +448,7 @@ final class ReferenceShard {
             }
             return verdict == null ? Outcome.APPLIED : verdict;
         }
-        boolean isTripped = guards.getOrDefault(new Owner(quote.account, quote.pair), new Guard()).tripped;
+        boolean isTripped = guardOf(quote.account, quote.pair).tripped || guardOf(quote.account, ~terms(quote.pair).quote()).tripped;
         Ladder asked = isTripped ? Ladder.EMPTY : Ladder.of(quote);
         LadderChange change = change(Cause.QUOTE, quote.account, quote.pair);
         for (Order old : levels(change)) {
@@ -516,24 +518,26 @@ final class ReferenceShard {
     }
 
     private Outcome protect(Request request) {
-        Guard guard = new Guard();
-        guard.lots = request.quantity;
-        guard.windowMicros = 1000 * request.get(OrderField.WINDOW_MILLIS);
-        guards.put(new Owner(request.account, request.pair), guard);
+        guards.put(new Owner(request.account, request.pair), new Guard(request.quantity, request.get(OrderField.WINDOW_MILLIS)));
         write(change(Cause.PROTECT, request.account, request.pair));
         return Outcome.APPLIED;
     }
 
-    private void guard(Order level, long lots, boolean atOnce) {
-        Guard guard = guards.getOrDefault(new Owner(level.account, level.pair), new Guard());
-        guard.fills.merge(nowMicros, lots, Long::sum);
-        guard.fills.keySet().removeIf(micros -> nowMicros - micros >= guard.windowMicros);
-        if (guard.lots > 0 && !guard.tripped && guard.fills.values().stream().reduce(0L, Long::sum) >= guard.lots) {
-            guard.tripped = true;
-            LadderChange pull = change(Cause.TRIP, level.account, level.pair);
-            pulls.add(atOnce ? pulled(pull) : pull);
-        }
-    }
+    void take(ValueLimit limit) {
+if (!limit.trips()) { guards.put(new Owner(limit.account(), ~limit.asset()), new Guard(limit.units(), limit.windowMillis())); }
+else if (guardOf(limit.account(), ~limit.asset()).trip()) { pullOthers(limit.account(), Request.ALL_PAIRS); }
+reportPulls(); out.answer(limit); }
+
+private void guard(Order level, Trade trade, boolean atOnce) {
+if (guardOf(level.account, level.pair).trips(trade.quantity, nowMicros)) { pull(Cause.TRIP, level.account, level.pair, atOnce); }
+if (guardOf(level.account, ~terms(level).quote()).trips(terms(level).cost(trade.price, trade.quantity), nowMicros)) { pull(Cause.VALUE_TRIP, level.account, level.pair, atOnce); pullOthers(level.account, level.pair); } }
+
+private Guard guardOf(long account, int scope) { return guards.getOrDefault(new Owner(account, scope), new Guard(0, 0)); }
+
+/** The tests' pairs all have one quote asset. */
+private void pullOthers(long account, int pulledPair) { resting.stream().filter(o -> o.level && o.account == account && o.pair != pulledPair).map(o -> o.pair).distinct().sorted().forEach(pair -> pull(Cause.VALUE_TRIP, account, pair, false)); }
+
+private void pull(Cause cause, long account, int pair, boolean atOnce) { LadderChange pull = change(cause, account, pair); pulls.add(atOnce ? pulled(pull) : pull); }
 
     private void reportPulls() {
         for (LadderChange pull : pulls) {

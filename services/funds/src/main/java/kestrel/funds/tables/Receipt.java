@@ -50,7 +50,7 @@ public final class Receipt {
                     request.options.selfTrade().ordinal());
         }
         if (request.isOfLadder()) {
-            hash = mix(hash, request.get(OrderField.WINDOW_MILLIS));
+            hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));
             for (byte next : request.options.fields().bytes(OrderField.LADDER)) {
                 hash = mix(hash, next);
             }

@@ -1,0 +1,54 @@
+package kestrel.funds.tables;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.ValueLimit;
+import kestrel.state.FillLimits;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** Makers' limits across the pairs of a quote asset. Each shard holds its own fills to them, and funds the sum of all. */
+public final class ValueLimits {
+    /** In units, by asset. */
+    public final FillLimits sums;
+
+    private final Lanes lanes;
+    /** By account, and by asset and shard: how many settings that shard has yet to answer. */
+    private final RecordTable inFlight;
+
+    public ValueLimits(Memory memory, Lanes lanes) {
+        this.lanes = lanes;
+        sums = new FillLimits(memory);
+        inFlight = memory.newTable(1);
+    }
+
+    public void onSent(ValueLimit limit, int shards) {
+        if (limit.trips()) {
+            sums.trip(limit.account(), limit.asset());
+        } else {
+            sums.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
+        }
+        for (int shard = 0; shard < shards; shard++) {
+            lanes.send(shard);
+            if (!limit.trips()) {
+                inFlight.add(inFlight.findOrInsert(limit.account(), key(limit.asset(), shard)), 0, 1);
+            }
+        }
+    }
+
+    public void onSettingAnswered(long account, int asset, int shard) {
+        int row = inFlight.find(account, key(asset, shard));
+        if (inFlight.add(row, 0, -1) == 0) {
+            inFlight.remove(row);
+        }
+    }
+
+    /** Whether what the shard reports now can trip the limit. What it did before it heard of the last setting cannot. */
+    public boolean watches(long account, int asset, int shard) {
+        return sums.isCounting(account, asset) && inFlight.find(account, key(asset, shard)) == NONE;
+    }
+
+    private static long key(int asset, int shard) {
+        return (long) asset << Integer.SIZE | shard;
+    }
+}

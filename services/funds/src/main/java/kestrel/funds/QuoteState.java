@@ -143,7 +143,7 @@ for (Pair pair : limit.trips() ? state.listing().pairs() : List.<Pair>of()) { if
                     .session = quote.session;
             added = state.addOrder(standIn, state.balances.firstOf(quote.account), ticket);
         } else {
-            state.orders.setKeyNumber(standIn(quote.account, quote.pair), state.keyNumberOf(quote));
+            state.orders.renew(standIn(quote.account, quote.pair), state.keyNumberOf(quote));
         }
         addInFlight(ladder, pair, 1);
         Ladder asked = Ladder.of(quote);

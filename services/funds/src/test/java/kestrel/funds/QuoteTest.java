@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Side;
 import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.BTC_USD;
@@ -111,7 +112,15 @@ class QuoteTest extends Story {
         assertThat(openIds()).isEmpty();
     }
 
-    @Test
+    @Test void aLadderThatWasQuotedRightBehindItsRemovalCanBeRemovedAgain() {
+answers(bid(1, 10, 10), new Request().massCancel(ANN, 2, BTC_USD), bid(3, 10, 10));
+answers(new Request().massCancel(ANN, 4, BTC_USD), bid(5, 10, 10));
+answers(new Request().limit(ANN, 6, BTC_USD, Side.BUY, TimeInForce.GTC, 1, 1));
+client.ask(startTimer(ANN, 0, 500, 0)); passMillis(1000);
+
+assertThat(openIds()).isEmpty(); }
+
+@Test
     void aTimerPullsTheLadder() {
         client.ask(startTimer(ANN, 0, 500, 0));
         answers(bid(1, 10, 10));

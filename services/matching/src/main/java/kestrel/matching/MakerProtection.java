@@ -1,5 +1,6 @@
 package kestrel.matching;
 
+import kestrel.protocol.ValueLimit;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
@@ -29,6 +30,8 @@ final class MakerProtection {
     private final ResultWriter results;
     /** In lots, by pair. */
     private final FillLimits byPair;
+/** In units, by quote asset. */
+private final FillLimits byValue;
 
     /** The pulls that have yet to be logged. One that has ended no level has yet to be made, too. */
     private final ArrayDeque<byte[]> unreported = new ArrayDeque<>();
@@ -41,16 +44,24 @@ final class MakerProtection {
         this.quoting = quoting;
         this.budget = budget;
         this.results = results;
-        byPair = new FillLimits(memory);
+        byPair = new FillLimits(memory); byValue = new FillLimits(memory);
     }
 
-    void set(Pair pair, Request protect) {
-        byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
-        results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair));
-    }
+    /** One by value has come ahead of its request, to every shard. */
+void set(Pair pair, Request protect) { if (protect.get(OrderField.BY_VALUE) == 0) {
+byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
+results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair)); } }
+
+boolean hasValueLimits() { return byValue.size() > 0; }
+
+/** Returns false if the entry is full first. The same call is then the first thing in the next. */
+boolean take(ValueLimit limit) {
+if (!limit.trips()) { byValue.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis()); }
+else if (byValue.trip(limit.account(), limit.asset())) { pullOthers(limit.account(), limit.asset(), Request.ALL_PAIRS); }
+return reportPulls(); }
 
     boolean hasTripped(long account, Pair pair) {
-        return byPair.hasTripped(account, pair.id());
+        return byPair.hasTripped(account, pair.id()) || byValue.hasTripped(account, pair.quote());
     }
 
     /**
@@ -60,9 +71,8 @@ final class MakerProtection {
      */
     void onFill(long account, Pair pair, Trade trade, long micros, boolean atOnce) {
         if (byPair.count(account, pair.id(), trade.quantity, micros)) {
-            enqueue(atOnce ? quoting.pull(Cause.TRIP, account, pair) : queued.start(Cause.TRIP, account, pair.id(), 0));
-        }
-    }
+            pull(Cause.TRIP, account, pair, atOnce); }
+if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity), micros)) { pull(Cause.VALUE_TRIP, account, pair, atOnce); pullOthers(account, pair.quote(), pair.id()); } }
 
     /** Returns false if the entry is full before every pull has been logged. */
     boolean reportPulls() {
@@ -73,7 +83,7 @@ final class MakerProtection {
             budget.spend(MAKERS_PER_PULL * WorkBudget.MAKER);
             LadderChange pull = queued.read(Decoder.of(unreported.remove()));
             if (pull.ended.isEmpty()) {
-                pull = quoting.pull(Cause.TRIP, pull.account, pairs.get(pull.pair));
+                pull = quoting.pull(pull.cause, pull.account, pairs.get(pull.pair));
             }
             pull.pairSeq = pairs.nextPairSeq(pull.pair);
             results.ladder(pull);
@@ -93,7 +103,12 @@ final class MakerProtection {
         unreported.addAll(in.list(Decoder::blob));
     }
 
-    private void enqueue(LadderChange pull) {
+    /** No other pair can trade before the pulls are logged. */
+private void pullOthers(long account, int asset, int pulledPair) {
+for (Pair pair : pairs.all()) { if (pair.quote() == asset && pair.id() != pulledPair && quoting.hasLevels(account, pair.id())) { pull(Cause.VALUE_TRIP, account, pair, false); } } }
+
+private void pull(Cause cause, long account, Pair pair, boolean atOnce) {
+LadderChange pull = atOnce ? quoting.pull(cause, account, pair) : queued.start(cause, account, pair.id(), 0);
         pull.write(bytes.clear());
         unreported.add(bytes.toArray());
     }

@@ -182,12 +182,8 @@ public final class Orders {
         return isLadder(slot) ? Ladders.PLACES : 1;
     }
 
-    /** A ladder belongs to the key that quoted last. */
-    public void setKeyNumber(int slot, int number) {
-        if (number != keyNumber(slot)) {
-            orders.set(slot, KIND, (long) number << KEY_SHIFT | (orders.get(slot, KIND) & ((1L << KEY_SHIFT) - 1)));
-        }
-    }
+    /** For a ladder that has a new quote: it belongs to that quote's key, and no removal so far covers it. */
+public void renew(int slot, int keyNumber) { orders.set(slot, KIND, (long) keyNumber << KEY_SHIFT | (long) pair(slot) << 32 | CAN_REST); }
 
     public boolean canRest(int slot) {
         return has(slot, CAN_REST);

@@ -121,7 +121,7 @@ class TradingRulesTest {
 
     @Test
     void aMarketOrderExpiresOnAnEmptyBook() {
-        assertThat(desk.market(BOB, BUY, 3, 500)).containsExactly("#1 expired frees 500");
+        assertThat(desk.market(BOB, BUY, 3, 500)).containsExactly("#1 expired by empty_book frees 500");
     }
 
     @Test

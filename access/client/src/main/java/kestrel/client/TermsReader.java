@@ -1,8 +1,8 @@
 package kestrel.client;
 
-import kestrel.protocol.OrderField;
 import java.util.Objects;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
@@ -21,8 +21,8 @@ public final class TermsReader {
         PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
         MAX_SPEND(Reason.BAD_AMOUNT, Reason.BAD_AMOUNT),
-/** Of a protect, in place of its quantity. */
-VALUE(Reason.BAD_QUANTITY, Reason.BAD_QUANTITY);
+        /** Of a protect, in place of its quantity. */
+        VALUE(Reason.BAD_QUANTITY, Reason.BAD_QUANTITY);
 
         private final Reason notPositive;
         private final Reason offGrid;
@@ -92,9 +92,13 @@ VALUE(Reason.BAD_QUANTITY, Reason.BAD_QUANTITY);
 
     private @Nullable Reason readProtect(Request protect, Stated stated, Markets markets, @Nullable Pair pair) {
         Part part = stated.has(Part.VALUE) ? Part.VALUE : Part.QUANTITY;
-protect.with(OrderField.BY_VALUE, part == Part.VALUE ? 1 : 0);
-if (part == Part.VALUE && stated.has(Part.QUANTITY)) { return Reason.BAD_QUANTITY; }
-else if (stated.amount(part).value().signum() != 0 && pair != null) { protect.quantity = count(stated, part, part == Part.VALUE ? markets.unitSize(pair.quote()) : markets.lotSize(pair.id())); }
+        protect.with(OrderField.BY_VALUE, part == Part.VALUE ? 1 : 0);
+        if (part == Part.VALUE && stated.has(Part.QUANTITY)) {
+            return Reason.BAD_QUANTITY;
+        } else if (stated.amount(part).value().signum() != 0 && pair != null) {
+            protect.quantity = count(
+                    stated, part, part == Part.VALUE ? markets.unitSize(pair.quote()) : markets.lotSize(pair.id()));
+        }
         return fault == null && pair != null ? TermsCheck.faultInProtect(protect) : fault;
     }
 
@@ -120,7 +124,8 @@ else if (stated.amount(part).value().signum() != 0 && pair != null) { protect.qu
         return switch (reason) {
             case BAD_PRICE -> "a market order has no price";
             case BAD_TIME -> "a protect has a window of 1 to " + Quotes.MAX_WINDOW_MILLIS + " ms";
-            case BAD_QUANTITY -> "a protect has a quantity or a value, and not both"; case BAD_TIF -> "a market order is ioc";
+            case BAD_QUANTITY -> "a protect has a quantity or a value, and not both";
+            case BAD_TIF -> "a market order is ioc";
             default -> "only a market buy has a max_spend";
         };
     }

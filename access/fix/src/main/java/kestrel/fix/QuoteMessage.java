@@ -1,12 +1,12 @@
 package kestrel.fix;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import kestrel.client.Amount;
 import kestrel.client.LadderReader;
 import kestrel.client.Markets;
@@ -50,9 +50,12 @@ final class QuoteMessage {
     /** Each symbol's quote, after its protect if the message sets the protection. */
     List<Part> parts(Ticket ticket) {
         List<Part> parts = new ArrayList<>();
-        Set<Integer> limitedAssets = new HashSet<>(); ladders.forEach((symbol, ladder) -> {
+        Set<Integer> limitedAssets = new HashSet<>();
+        ladders.forEach((symbol, ladder) -> {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
-            if (message.has(Kestrel.PROTECTION_QUANTITY) || message.has(Kestrel.PROTECTION_VALUE) || message.has(Kestrel.PROTECTION_WINDOW)) {
+            if (message.has(Kestrel.PROTECTION_QUANTITY)
+                    || message.has(Kestrel.PROTECTION_VALUE)
+                    || message.has(Kestrel.PROTECTION_WINDOW)) {
                 long id = Ids.of(ticket.origin + "\1" + ticket.clOrdId + "\1" + symbol);
                 Request protect = new Request()
                         .protect(
@@ -63,8 +66,12 @@ final class QuoteMessage {
                                 message.number(Kestrel.PROTECTION_WINDOW, 0, Long.MAX_VALUE));
                 Reason fault = new TermsReader().read(protect, new Limit(message), markets);
                 if (fault != null) { // The maker did not mean to quote unprotected.
-Quotes.fail(quote, fault); }
-else if (!message.has(Kestrel.PROTECTION_VALUE) || (quote.pair >= 0 && limitedAssets.add(markets.pair(quote.pair).quote()))) { parts.add(new Part(symbol, protect)); }
+                    Quotes.fail(quote, fault);
+                } else if (!message.has(Kestrel.PROTECTION_VALUE)
+                        || (quote.pair >= 0
+                                && limitedAssets.add(markets.pair(quote.pair).quote()))) {
+                    parts.add(new Part(symbol, protect));
+                }
             }
             parts.add(new Part(symbol, quote));
         });
@@ -117,12 +124,16 @@ else if (!message.has(Kestrel.PROTECTION_VALUE) || (quote.pair >= 0 && limitedAs
     private record Limit(Fields message) implements TermsReader.Stated {
         @Override
         public boolean has(TermsReader.Part part) {
-            return message.has(tagOf(part)); }
+            return message.has(tagOf(part));
+        }
 
         @Override
         public Amount amount(TermsReader.Part part) {
-            return Terms.amountOf(tagOf(part), message.value(tagOf(part))); }
+            return Terms.amountOf(tagOf(part), message.value(tagOf(part)));
+        }
 
-private static int tagOf(TermsReader.Part part) { return part == TermsReader.Part.VALUE ? Kestrel.PROTECTION_VALUE : Kestrel.PROTECTION_QUANTITY; }
+        private static int tagOf(TermsReader.Part part) {
+            return part == TermsReader.Part.VALUE ? Kestrel.PROTECTION_VALUE : Kestrel.PROTECTION_QUANTITY;
+        }
     }
 }

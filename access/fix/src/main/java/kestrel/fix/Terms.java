@@ -39,7 +39,8 @@ final class Terms {
             return switch (part) {
                 case PRICE -> FIX44Tags.Price;
                 case QUANTITY -> FIX44Tags.OrderQty;
-                case VALUE -> Kestrel.PROTECTION_VALUE; case MAX_SPEND -> FIX44Tags.CashOrderQty;
+                case VALUE -> Kestrel.PROTECTION_VALUE;
+                case MAX_SPEND -> FIX44Tags.CashOrderQty;
             };
         }
     }

@@ -45,7 +45,8 @@ enum Field {
     AMOUNT,
     BIDS,
     ASKS,
-    WINDOW_MS, VALUE;
+    WINDOW_MS,
+    VALUE;
 
     enum OrderType {
         LIMIT,

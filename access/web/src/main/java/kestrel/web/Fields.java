@@ -235,7 +235,8 @@ final class Fields implements TermsReader.Stated {
         return switch (part) {
             case PRICE -> Field.PRICE;
             case QUANTITY -> Field.QUANTITY;
-            case VALUE -> Field.VALUE; case MAX_SPEND -> Field.MAX_SPEND;
+            case VALUE -> Field.VALUE;
+            case MAX_SPEND -> Field.MAX_SPEND;
         };
     }
 

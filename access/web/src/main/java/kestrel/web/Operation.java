@@ -1,6 +1,5 @@
 package kestrel.web;
 
-import static kestrel.web.Field.VALUE;
 import static kestrel.web.Field.ACCOUNT;
 import static kestrel.web.Field.AMOUNT;
 import static kestrel.web.Field.ASKS;
@@ -29,6 +28,7 @@ import static kestrel.web.Field.TIMEOUT_MS;
 import static kestrel.web.Field.TIMER;
 import static kestrel.web.Field.TYPE;
 import static kestrel.web.Field.VALID_UNTIL;
+import static kestrel.web.Field.VALUE;
 import static kestrel.web.Field.WINDOW_MS;
 import static kestrel.web.Field.mask;
 
@@ -58,7 +58,8 @@ enum Operation {
     PROTECT(
             "POST",
             "/v1/protects",
-            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR), mask(QUANTITY, VALUE, WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR),
+            mask(QUANTITY, VALUE, WINDOW_MS, VALID_UNTIL, RESENT, FIRST_SENT)),
     MASS_CANCEL(
             "POST",
             "/v1/mass-cancels",

@@ -8,6 +8,6 @@ public enum Detail {
     BUDGET,
     /** Its expiry time came before it could rest. */
     DEADLINE,
-/** A market order has found nothing more on the other side. */
-EMPTY_BOOK
+    /** A market order has found nothing more on the other side. */
+    EMPTY_BOOK
 }

@@ -1,6 +1,7 @@
 package kestrel.protocol;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One step in the life of an account's ladder on a pair: the levels that it ended or left out, and all that stand after it.
  * A whole quote is one such record, so its levels cost funds and the gateways little more than a copy. Mutable, for reuse.
@@ -16,8 +17,8 @@ public final class LadderChange {
         PROTECT,
         /** The protection has pulled the ladder. It belongs to no request, and has a pair sequence number of its own. */
         TRIP,
-/** The same, for a {@link ValueLimit}. */
-VALUE_TRIP,
+        /** The same, for a {@link ValueLimit}. */
+        VALUE_TRIP,
         /** What a client reads for a cause of a later release. The venue never writes it. */
         OTHER
     }
@@ -47,9 +48,11 @@ VALUE_TRIP,
     }
 
     /** Which protection has pulled the ladder, or null if the change belongs to a request. */
-public @Nullable Removal trip() { return cause == Cause.TRIP ? Removal.PROTECTION : cause == Cause.VALUE_TRIP ? Removal.VALUE_LIMIT : null; }
+    public @Nullable Removal trip() {
+        return cause == Cause.TRIP ? Removal.PROTECTION : cause == Cause.VALUE_TRIP ? Removal.VALUE_LIMIT : null;
+    }
 
-/** Units of the asset that the side pays, which go back from locked to available. */
+    /** Units of the asset that the side pays, which go back from locked to available. */
     public long released(Side side) {
         return released[side.ordinal()];
     }

@@ -27,8 +27,8 @@ public enum LaneRecord {
     CROSS,
     /** A {@link LadderChange}, in a shard's log. */
     LADDER,
-/** A {@link ValueLimit} in a slice, and its answer in a shard's log, which {@link ResultReader} gives as a {@link #PROMPT}. */
-VALUE_LIMIT;
+    /** A {@link ValueLimit} in a slice, and its answer in a shard's log, which {@link ResultReader} gives as a {@link #PROMPT}. */
+    VALUE_LIMIT;
 
     static final int ESCAPE = 7 << 5;
 

@@ -40,8 +40,8 @@ public enum OrderField implements Field {
     LOCKED_BASE(Part.DECISION, Rulebook.V0_6),
     /** On a protect: how long a fill counts. */
     WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6),
-/** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
-BY_VALUE(Part.TERMS, Rulebook.V0_6);
+    /** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
+    BY_VALUE(Part.TERMS, Rulebook.V0_6);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {

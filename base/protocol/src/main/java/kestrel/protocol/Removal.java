@@ -12,8 +12,8 @@ public enum Removal {
     EXPIRY_TIMER,
     /** The maker's protection has pulled a level. Only reports have it: see {@link LadderChange.Cause#TRIP}. */
     PROTECTION,
-/** The same, for its limit across pairs. */
-VALUE_LIMIT,
+    /** The same, for its limit across pairs. */
+    VALUE_LIMIT,
     /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
     OTHER;
 

@@ -111,9 +111,11 @@ public final class Request {
     }
 
     /** As {@link #protect}, for the value that fills on all the pairs with this pair's quote asset, in units of that. */
-public Request protectByValue(long account, long id, int pair, long units, long windowMillis) { return protect(account, id, pair, units, windowMillis).with(OrderField.BY_VALUE, 1); }
+    public Request protectByValue(long account, long id, int pair, long units, long windowMillis) {
+        return protect(account, id, pair, units, windowMillis).with(OrderField.BY_VALUE, 1);
+    }
 
-public Request remove(long account, int pair, long order, Removal why) {
+    public Request remove(long account, int pair, long order, Removal why) {
         reset(Action.REMOVE, account, order, pair);
         target = order;
         removal = why;

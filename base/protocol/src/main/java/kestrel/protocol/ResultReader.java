@@ -34,8 +34,8 @@ public final class ResultReader {
     public Subject subject = Subject.REQUEST;
     public Outcome outcome = Outcome.FILLED;
     public @Nullable Detail detail;
-/** What a {@code PROMPT} answers, unless that is a {@link Prompt}. */
-public @Nullable ValueLimit valueLimit;
+    /** What a {@code PROMPT} answers, unless that is a {@link Prompt}. */
+    public @Nullable ValueLimit valueLimit;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
@@ -168,7 +168,10 @@ public @Nullable ValueLimit valueLimit;
         continued = false;
         unrequested = true;
         switch (kind) {
-            case PROMPT, VALUE_LIMIT -> { valueLimit = kind == LaneRecord.PROMPT ? null : ValueLimit.read(in); return LaneRecord.PROMPT; }
+            case PROMPT, VALUE_LIMIT -> {
+                valueLimit = kind == LaneRecord.PROMPT ? null : ValueLimit.read(in);
+                return LaneRecord.PROMPT;
+            }
             case PHASE -> phase = PhaseChange.read(in);
             case CROSS -> {
                 pairSeq = in.varint();

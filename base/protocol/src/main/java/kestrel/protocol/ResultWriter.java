@@ -117,9 +117,11 @@ public final class ResultWriter {
         change.write(LaneRecord.LADDER.start(out));
     }
 
-    public void answer(ValueLimit limit) { limit.write(LaneRecord.VALUE_LIMIT.start(out)); }
+    public void answer(ValueLimit limit) {
+        limit.write(LaneRecord.VALUE_LIMIT.start(out));
+    }
 
-public void answerPrompt() {
+    public void answerPrompt() {
         LaneRecord.PROMPT.start(out);
     }
 

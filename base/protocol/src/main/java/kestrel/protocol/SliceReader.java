@@ -20,7 +20,8 @@ public final class SliceReader {
     private @Nullable Pair pair;
     private @Nullable Operated operated;
     private @Nullable Prompt prompt;
-    private @Nullable ValueLimit valueLimit; private long salt;
+    private @Nullable ValueLimit valueLimit;
+    private long salt;
     private Rulebook rules = Rulebook.V0_2;
 
     public SliceReader wrap(Decoder slice) {
@@ -101,7 +102,11 @@ public final class SliceReader {
             case OPERATION -> operated = Operated.read(in);
             case RESUME -> {}
             case PROMPT -> prompt = Prompt.read(in);
-            case VALUE_LIMIT -> { salt = in.varint(); valueLimit = ValueLimit.read(in); } case PAIR -> {
+            case VALUE_LIMIT -> {
+                salt = in.varint();
+                valueLimit = ValueLimit.read(in);
+            }
+            case PAIR -> {
                 salt = in.varint();
                 pair = Pair.read(in);
             }
@@ -119,9 +124,11 @@ public final class SliceReader {
         return Objects.requireNonNull(pair);
     }
 
-    public ValueLimit valueLimit() { return Objects.requireNonNull(valueLimit); }
+    public ValueLimit valueLimit() {
+        return Objects.requireNonNull(valueLimit);
+    }
 
-public Prompt prompt() {
+    public Prompt prompt() {
         return Objects.requireNonNull(prompt);
     }
 

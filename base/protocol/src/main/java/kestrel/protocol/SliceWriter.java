@@ -61,9 +61,11 @@ public final class SliceWriter {
     }
 
     /** A shard may get it before any pair, so it has the salt too. */
-public void valueLimit(ValueLimit limit, long salt) { limit.write(LaneRecord.VALUE_LIMIT.start(output()).varint(salt)); }
+    public void valueLimit(ValueLimit limit, long salt) {
+        limit.write(LaneRecord.VALUE_LIMIT.start(output()).varint(salt));
+    }
 
-public void resume() {
+    public void resume() {
         LaneRecord.RESUME.start(output());
     }
 

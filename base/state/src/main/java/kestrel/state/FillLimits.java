@@ -22,8 +22,6 @@ public final class FillLimits {
     /** Each new fill has this many others looked at, so that those of a limit which has fallen quiet go too. */
     private static final int SWEPT_PER_FILL = 2;
 
-    
-
     private final RecordTable limits;
     /** By the limit's slot and the fill's number. */
     private final RecordTable fills;
@@ -56,14 +54,23 @@ public final class FillLimits {
         return limits.size() > 0 && limits.get(limits.find(account, scope), TRIPPED) != 0;
     }
 
-    public boolean isCounting(long account, long scope) { return counting(account, scope) != NONE; }
+    public boolean isCounting(long account, long scope) {
+        return counting(account, scope) != NONE;
+    }
 
-/** For a limit that was reached elsewhere. Returns false if there is none, or if it had tripped already. */
-public boolean trip(long account, long scope) { int limit = counting(account, scope); if (limit != NONE) { limits.set(limit, TRIPPED, 1); } return limit != NONE; }
+    /** For a limit that was reached elsewhere. Returns false if there is none, or if it had tripped already. */
+    public boolean trip(long account, long scope) {
+        int limit = counting(account, scope);
+        if (limit != NONE) {
+            limits.set(limit, TRIPPED, 1);
+        }
+        return limit != NONE;
+    }
 
-/** Returns whether this fill trips the limit, if there is one. */
+    /** Returns whether this fill trips the limit, if there is one. */
     public boolean count(long account, long scope, long amount, long micros) {
-        int limit = counting(account, scope); if (limit == NONE) {
+        int limit = counting(account, scope);
+        if (limit == NONE) {
             return false;
         }
         forgetUpTo(limit, micros - limits.get(limit, WINDOW_MICROS));
@@ -82,9 +89,12 @@ public boolean trip(long account, long scope) { int limit = counting(account, sc
         return false;
     }
 
-    private int counting(long account, long scope) { int limit = limits.size() == 0 ? NONE : limits.find(account, scope); return limits.get(limit, TRIPPED) == 0 ? limit : NONE; }
+    private int counting(long account, long scope) {
+        int limit = limits.size() == 0 ? NONE : limits.find(account, scope);
+        return limits.get(limit, TRIPPED) == 0 ? limit : NONE;
+    }
 
-private void sweepSome(long micros) {
+    private void sweepSome(long micros) {
         for (int i = 0; i < SWEPT_PER_FILL; i++) {
             int fill = (int) (sweep.get(0) + 1) % fills.slotLimit();
             sweep.set(0, fill);

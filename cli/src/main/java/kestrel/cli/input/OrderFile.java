@@ -46,7 +46,8 @@ public final class OrderFile {
             "cancel_on_disconnect_ms",
             "bids",
             "asks",
-            "window_ms", "value");
+            "window_ms",
+            "value");
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");
@@ -68,7 +69,8 @@ public final class OrderFile {
     private static final int GRACE = HEADER.column("cancel_on_disconnect_ms");
     private static final int BIDS = HEADER.column("bids");
     private static final int ASKS = HEADER.column("asks");
-    private static final int WINDOW = HEADER.column("window_ms"); private static final int VALUE = HEADER.column("value");
+    private static final int WINDOW = HEADER.column("window_ms");
+    private static final int VALUE = HEADER.column("value");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };
@@ -101,7 +103,8 @@ public final class OrderFile {
             return switch (part) {
                 case PRICE -> PRICE;
                 case QUANTITY -> QUANTITY;
-                case VALUE -> VALUE; case MAX_SPEND -> MAX_SPEND;
+                case VALUE -> VALUE;
+                case MAX_SPEND -> MAX_SPEND;
             };
         }
     }

@@ -38,9 +38,9 @@ final class ReportBatch {
     private static final int IN_UNCROSS = -1;
 
     /** A removal's code is its ordinal, counted down from this. */
-private static final int FIRST_REMOVAL = -2;
+    private static final int FIRST_REMOVAL = -2;
 
-private static final List<String> REMOVAL_WORDS = words(Removal.values());
+    private static final List<String> REMOVAL_WORDS = words(Removal.values());
 
     private static final Side[] SIDES = Side.values();
     private static final List<String> EVENT_WORDS = words(EVENTS);

@@ -143,12 +143,12 @@ enum Change {
     LADDER_CHANGED(0),
     /** A ladder's stand-in, the level's side and price, the trade's price, lots, fee. */
     LEVEL_FILLED(6),
-/** A {@link kestrel.protocol.ValueLimit}, which every shard's slice holds too. */
-VALUE_LIMIT_SENT(5),
-/** Account, asset, the shard that has set the limit. */
-VALUE_LIMIT_ANSWERED(3),
-/** Account, asset, the value of a level's fill, its time. */
-VALUE_COUNTED(4);
+    /** A {@link kestrel.protocol.ValueLimit}, which every shard's slice holds too. */
+    VALUE_LIMIT_SENT(5),
+    /** Account, asset, the shard that has set the limit. */
+    VALUE_LIMIT_ANSWERED(3),
+    /** Account, asset, the value of a level's fill, its time. */
+    VALUE_COUNTED(4);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

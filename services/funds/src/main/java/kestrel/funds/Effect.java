@@ -18,8 +18,8 @@ final class Effect {
         LEVEL_FILL,
         /** Only a tail: the result of a {@link kestrel.protocol.LadderChange}. */
         LADDER,
-/** An account and an asset, whose limit the shard has set. */
-VALUE_LIMIT,
+        /** An account and an asset, whose limit the shard has set. */
+        VALUE_LIMIT,
         /** An asset and units, of another partition's account's fee. */
         FEE,
         /** An order and units. */

@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.ValueLimit;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.funds.Effect.Kind;
@@ -19,6 +18,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
+import kestrel.protocol.ValueLimit;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.PostingSink;
@@ -101,7 +101,9 @@ final class EffectWriter implements FeedbackReducer {
                 }
                 case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
                 case DONE -> onDone(request);
-                case PROMPT -> ownRequests += results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
+                case PROMPT ->
+                    ownRequests +=
+                            results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
                 case LADDER -> onLadder();
                 case PHASE -> onPhase(results.phase());
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
@@ -244,9 +246,14 @@ final class EffectWriter implements FeedbackReducer {
         }
     }
 
-    private int onAnswered(ValueLimit limit) { if (!limit.trips() && owns(limit.account())) { write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0); } return count(limit.account()); }
+    private int onAnswered(ValueLimit limit) {
+        if (!limit.trips() && owns(limit.account())) {
+            write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0);
+        }
+        return count(limit.account());
+    }
 
-private void onLevelFill(long account, Side side, long fee, long stamp) {
+    private void onLevelFill(long account, Side side, long fee, long stamp) {
         Trade trade = results.trade;
         long levelPrice = side == results.request.side ? results.request.price : trade.makerPrice();
         int effect = write(Kind.LEVEL_FILL, results.request.pair, account, levelPrice, fee);

@@ -1,17 +1,17 @@
 package kestrel.funds;
 
-import kestrel.protocol.Pair;
-import kestrel.protocol.LadderChange;
-import kestrel.protocol.ValueLimit;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.calls.DepositRoom;
 import kestrel.funds.calls.ReversalSteps;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.ValueLimit;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RoomStep;
 import kestrel.state.Invariant;
@@ -99,7 +99,8 @@ final class Feedback {
         switch (effect.kind()) {
             case FILL -> fill(findOrder(), effect.tail(tail));
             case LEVEL_FILL -> fillLevel(effect.tail(tail));
-            case LADDER -> onChanged(recorder.changeLadder(effect.tail(tail))); case VALUE_LIMIT -> recorder.answerValueLimit(effect.account(), effect.subject(), effect.lane());
+            case LADDER -> onChanged(recorder.changeLadder(effect.tail(tail)));
+            case VALUE_LIMIT -> recorder.answerValueLimit(effect.account(), effect.subject(), effect.lane());
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
             case END -> recorder.end(order(), effect.units());
@@ -142,14 +143,25 @@ final class Feedback {
     private void fillLevel(Decoder terms) {
         int standIn = state.quotes.standIn(effect.account(), effect.subject());
         Invariant.check(standIn != NONE, "a level that trades has a ladder");
-        Side side = terms.flag() ? Side.SELL : Side.BUY; long price = terms.i64(); long lots = terms.i64();
-recorder.fillLevel(standIn, side, effect.id(), price, lots, effect.units());
-Pair pair = state.pair(effect.subject());
-if (state.quotes.values.watches(effect.account(), pair.quote(), pair.shard()) && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), terms.i64())) { recorder.send(ValueLimit.trip(effect.account(), pair.quote())); } }
+        Side side = terms.flag() ? Side.SELL : Side.BUY;
+        long price = terms.i64();
+        long lots = terms.i64();
+        recorder.fillLevel(standIn, side, effect.id(), price, lots, effect.units());
+        Pair pair = state.pair(effect.subject());
+        if (state.quotes.values.watches(effect.account(), pair.quote(), pair.shard())
+                && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), terms.i64())) {
+            recorder.send(ValueLimit.trip(effect.account(), pair.quote()));
+        }
+    }
 
-/** One shard's fills can reach a limit although the sum does not, if another shard's later fills have moved the window on. */
-private void onChanged(LadderChange change) { Pair pair = state.pair(change.pair);
-if (change.cause == LadderChange.Cause.VALUE_TRIP && state.quotes.values.watches(change.account, pair.quote(), pair.shard())) { recorder.send(ValueLimit.trip(change.account, pair.quote())); } }
+    /** One shard's fills can reach a limit although the sum does not, if another shard's later fills have moved the window on. */
+    private void onChanged(LadderChange change) {
+        Pair pair = state.pair(change.pair);
+        if (change.cause == LadderChange.Cause.VALUE_TRIP
+                && state.quotes.values.watches(change.account, pair.quote(), pair.shard())) {
+            recorder.send(ValueLimit.trip(change.account, pair.quote()));
+        }
+    }
 
     private void endTracked(int order, Decoder terms) {
         if (state.orders.isOnce(order)) {

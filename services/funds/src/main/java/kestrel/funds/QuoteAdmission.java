@@ -1,10 +1,8 @@
 package kestrel.funds;
 
-import kestrel.state.FillLimits;
-import java.util.stream.IntStream;
-import kestrel.protocol.ValueLimit;
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.stream.IntStream;
 import kestrel.funds.Admission.Verdict;
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
@@ -14,6 +12,8 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.ValueLimit;
+import kestrel.state.FillLimits;
 
 /** The last steps of {@link Admission} for a quote or a protect, which nothing has refused and whose id is free. */
 final class QuoteAdmission {
@@ -52,7 +52,9 @@ final class QuoteAdmission {
             return accept(from, isKnown && hasRoom && isNewest(request) ? request : Quotes.outdate(request));
         } else if (!isKnown) {
             return admission.reject(from, request, Reason.UNKNOWN_ACCOUNT);
-        } else if (request.get(OrderField.BY_VALUE) != 0) { return decideValueLimit(from, request, pair); } else if (!hasRoom) {
+        } else if (request.get(OrderField.BY_VALUE) != 0) {
+            return decideValueLimit(from, request, pair);
+        } else if (!hasRoom) {
             return admission.deny(from, request, Reason.AT_CAPACITY);
         } else if (request.action == Action.PROTECT) {
             return accept(from, request);
@@ -65,17 +67,25 @@ final class QuoteAdmission {
     }
 
     /** Every shard keeps a row for it, and gets a request. */
-private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
-int shards = state.listing().shards();
-FillLimits sums = quotes.values.sums;
-boolean isNew = !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
-if (isNew && (long) sums.size() * shards >= capacity.limits().openOrders() / ORDERS_PER_QUOTER) { return admission.deny(from, protect, Reason.AT_CAPACITY); }
-else if (IntStream.range(0, shards).anyMatch(shard -> state.lanes.backlog(shard) >= 2L * capacity.limits().shardBacklog())) { return admission.deny(from, protect, Reason.OVERLOADED); }
-from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
-recorder.send(new ValueLimit(protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
-return accept(from, protect); }
+    private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
+        int shards = state.listing().shards();
+        FillLimits sums = quotes.values.sums;
+        boolean isNew =
+                !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
+        if (isNew && (long) sums.size() * shards >= capacity.limits().openOrders() / ORDERS_PER_QUOTER) {
+            return admission.deny(from, protect, Reason.AT_CAPACITY);
+        } else if (IntStream.range(0, shards)
+                .anyMatch(shard ->
+                        state.lanes.backlog(shard) >= 2L * capacity.limits().shardBacklog())) {
+            return admission.deny(from, protect, Reason.OVERLOADED);
+        }
+        from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
+        recorder.send(new ValueLimit(
+                protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
+        return accept(from, protect);
+    }
 
-private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
+    private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
         int ladder = quotes.ladders.find(quote.account, quote.pair);
         if (quotes.inFlight(pair.shard()) * BACKLOG_PER_QUOTE
                 >= capacity.limits().shardBacklog()) {

@@ -1,22 +1,22 @@
 package kestrel.funds;
 
-import kestrel.protocol.ValueLimit;
-import java.util.List;
-import kestrel.protocol.OrderField;
-import kestrel.funds.tables.ValueLimits;
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.List;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Quoters;
+import kestrel.funds.tables.ValueLimits;
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.ValueLimit;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -31,7 +31,8 @@ final class QuoteState {
     private static final Side[] SIDES = Side.values();
 
     final Quoters quoters;
-    final Ladders ladders; final ValueLimits values;
+    final Ladders ladders;
+    final ValueLimits values;
 
     private final FundsState state;
     /** The quotes with levels that each shard has yet to answer. */
@@ -43,7 +44,8 @@ final class QuoteState {
         this.state = state;
         quoters = new Quoters(memory);
         ladders = new Ladders(memory);
-        inFlight = memory.newArray(); values = new ValueLimits(memory, state.lanes);
+        inFlight = memory.newArray();
+        values = new ValueLimits(memory, state.lanes);
     }
 
     long inFlight(int shard) {
@@ -61,7 +63,9 @@ final class QuoteState {
     /** For a quote or a protect. Returns the stand-in of a new ladder, or NONE. */
     int accept(Request request, long ticket) {
         if (request.action == Action.PROTECT) {
-            if (request.get(OrderField.BY_VALUE) == 0) { quoters.startProtect(quoters.open(request.account, request.pair)); }
+            if (request.get(OrderField.BY_VALUE) == 0) {
+                quoters.startProtect(quoters.open(request.account, request.pair));
+            }
         } else if (Quotes.verdict(request) != Outcome.TOO_LATE) {
             quoters.setLastNumber(quoters.open(request.account, request.pair), Quotes.number(request));
             if (request.placesLevels()) {
@@ -73,10 +77,15 @@ final class QuoteState {
     }
 
     void onSent(ValueLimit limit) {
-values.onSent(limit, state.listing().shards());
-for (Pair pair : limit.trips() ? state.listing().pairs() : List.<Pair>of()) { if (pair.quote() == limit.asset()) { onPulling(limit.account(), pair.id()); } } }
+        values.onSent(limit, state.listing().shards());
+        for (Pair pair : limit.trips() ? state.listing().pairs() : List.<Pair>of()) {
+            if (pair.quote() == limit.asset()) {
+                onPulling(limit.account(), pair.id());
+            }
+        }
+    }
 
-/** The next quote will find nothing locked. */
+    /** The next quote will find nothing locked. */
     void onPulling(long account, int pair) {
         int ladder = ladders.find(account, pair);
         if (ladder != NONE) {

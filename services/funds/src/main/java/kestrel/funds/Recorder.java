@@ -1,8 +1,7 @@
 package kestrel.funds;
 
-import java.util.Objects;
-import kestrel.protocol.ValueLimit;
 import java.util.Arrays;
+import java.util.Objects;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.Sessions;
@@ -21,6 +20,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
+import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
@@ -39,8 +39,8 @@ public final class Recorder {
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
-/** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
-private long salt;
+    /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
+    private long salt;
 
     private final LadderChange ladderChange = new LadderChange();
 
@@ -375,27 +375,41 @@ private long salt;
     }
 
     void send(ValueLimit limit) {
-limit.write(Change.VALUE_LIMIT_SENT.start(body));
-salt = salt != 0 ? salt : Objects.requireNonNull(state.venue()).digestOfKeys();
-for (int shard = 0; shard < state.listing().shards(); shard++) { slice(shard).valueLimit(limit, salt); barriers.onSending(shard, limit.account()); }
-state.quotes.onSent(limit); }
+        limit.write(Change.VALUE_LIMIT_SENT.start(body));
+        salt = salt != 0 ? salt : Objects.requireNonNull(state.venue()).digestOfKeys();
+        for (int shard = 0; shard < state.listing().shards(); shard++) {
+            slice(shard).valueLimit(limit, salt);
+            barriers.onSending(shard, limit.account());
+        }
+        state.quotes.onSent(limit);
+    }
 
-void answerValueLimit(long account, int asset, int shard) {
-Change.VALUE_LIMIT_ANSWERED.start(body).varint(account).varint(asset).varint(shard); state.quotes.values.onSettingAnswered(account, asset, shard); }
+    void answerValueLimit(long account, int asset, int shard) {
+        Change.VALUE_LIMIT_ANSWERED.start(body).varint(account).varint(asset).varint(shard);
+        state.quotes.values.onSettingAnswered(account, asset, shard);
+    }
 
-/** Returns whether it trips the account's limit. */
-boolean countValue(long account, int asset, long units, long micros) {
-Change.VALUE_COUNTED.start(body).varint(account).varint(asset).varint(units).varint(micros); return state.quotes.values.sums.count(account, asset, units, micros); }
+    /** Returns whether it trips the account's limit. */
+    boolean countValue(long account, int asset, long units, long micros) {
+        Change.VALUE_COUNTED
+                .start(body)
+                .varint(account)
+                .varint(asset)
+                .varint(units)
+                .varint(micros);
+        return state.quotes.values.sums.count(account, asset, units, micros);
+    }
 
-/** Returns the change, which lasts until the next call. */
-LadderChange changeLadder(Decoder result) {
+    /** Returns the change, which lasts until the next call. */
+    LadderChange changeLadder(Decoder result) {
         Change.LADDER_CHANGED.start(body).raw(result.array(), result.offset(), result.remaining());
         int standIn = state.quotes.standIn(ladderChange.readResult(result).account, ladderChange.pair);
         if (standIn != RecordTable.NONE) {
             finder.onChanging(standIn);
         }
         state.quotes.apply(ladderChange);
-        endLadderIfOver(standIn); return ladderChange;
+        endLadderIfOver(standIn);
+        return ladderChange;
     }
 
     private void endLadderIfOver(int standIn) {

@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.ValueLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +19,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.UnknownFormatException;
+import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
@@ -194,9 +194,11 @@ final class Replayer {
             case RESERVE_USED -> state.orders.useReserve(count());
             case FILLED -> state.fill(count(), number(), number(), number());
             case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
-            case VALUE_LIMIT_SENT -> state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
-case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
-case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number()); case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case VALUE_LIMIT_SENT ->
+                state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
+            case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
+            case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
+            case FEE_COLLECTED -> state.collectFee(count(), count(), number());
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
                 int order = count();

@@ -1,9 +1,7 @@
 package kestrel.funds;
 
-import kestrel.protocol.TimeInForce;
-import kestrel.protocol.Side;
-import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +16,8 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import org.junit.jupiter.api.Test;
 
@@ -112,15 +112,18 @@ class QuoteTest extends Story {
         assertThat(openIds()).isEmpty();
     }
 
-    @Test void aLadderThatWasQuotedRightBehindItsRemovalCanBeRemovedAgain() {
-answers(bid(1, 10, 10), new Request().massCancel(ANN, 2, BTC_USD), bid(3, 10, 10));
-answers(new Request().massCancel(ANN, 4, BTC_USD), bid(5, 10, 10));
-answers(new Request().limit(ANN, 6, BTC_USD, Side.BUY, TimeInForce.GTC, 1, 1));
-client.ask(startTimer(ANN, 0, 500, 0)); passMillis(1000);
+    @Test
+    void aLadderThatWasQuotedRightBehindItsRemovalCanBeRemovedAgain() {
+        answers(bid(1, 10, 10), new Request().massCancel(ANN, 2, BTC_USD), bid(3, 10, 10));
+        answers(new Request().massCancel(ANN, 4, BTC_USD), bid(5, 10, 10));
+        answers(new Request().limit(ANN, 6, BTC_USD, Side.BUY, TimeInForce.GTC, 1, 1));
+        client.ask(startTimer(ANN, 0, 500, 0));
+        passMillis(1000);
 
-assertThat(openIds()).isEmpty(); }
+        assertThat(openIds()).isEmpty();
+    }
 
-@Test
+    @Test
     void aTimerPullsTheLadder() {
         client.ask(startTimer(ANN, 0, 500, 0));
         answers(bid(1, 10, 10));
@@ -148,28 +151,41 @@ assertThat(openIds()).isEmpty(); }
         assertThat(openIds()).containsExactly(4L);
     }
 
-    @Test void aLimitByValueIsExactWithinAShardAndReachesTheOthers() {
-quoteTwoShardsUnderALimitOf(30);
+    @Test
+    void aLimitByValueIsExactWithinAShardAndReachesTheOthers() {
+        quoteTwoShardsUnderALimitOf(30);
 
-answers(new Request().market(BOB, 1, BTC_USD, Side.SELL, 20, 0));
+        answers(new Request().market(BOB, 1, BTC_USD, Side.SELL, 20, 0));
 
-assertThat(venue.settlement.total(ANN, FakeVenue.BTC)).isEqualTo(5); assertThat(openIds()).isEmpty();
-assertThat(answers(protect(4), bid(5, 10, 1), limitByValue(6, 30), bid(7, 1, 1))).containsExactly("locked 0", "protection_tripped", "locked 0", "locked 1"); assertThat(openIds()).contains(7L); }
+        assertThat(venue.settlement.total(ANN, FakeVenue.BTC)).isEqualTo(5);
+        assertThat(openIds()).isEmpty();
+        assertThat(answers(protect(4), bid(5, 10, 1), limitByValue(6, 30), bid(7, 1, 1)))
+                .containsExactly("locked 0", "protection_tripped", "locked 0", "locked 1");
+        assertThat(openIds()).contains(7L);
+    }
 
-@Test void fillsOnSeveralShardsAddUpAcrossAFailover() {
-quoteTwoShardsUnderALimitOf(30);
-answers(sell(1, BTC_USD, 10, 2)); failOver(); assertThat(openIds()).hasSize(3);
+    @Test
+    void fillsOnSeveralShardsAddUpAcrossAFailover() {
+        quoteTwoShardsUnderALimitOf(30);
+        answers(sell(1, BTC_USD, 10, 2));
+        failOver();
+        assertThat(openIds()).hasSize(3);
 
-answers(sell(2, ETH_USD, 10, 1)); assertThat(openIds()).isEmpty(); }
+        answers(sell(2, ETH_USD, 10, 1));
+        assertThat(openIds()).isEmpty();
+    }
 
-@Test void fillsFromBeforeALimitWasSetAgainDoNotTripIt() {
-quoteTwoShardsUnderALimitOf(30);
+    @Test
+    void fillsFromBeforeALimitWasSetAgainDoNotTripIt() {
+        quoteTwoShardsUnderALimitOf(30);
 
-answers(sell(1, BTC_USD, 10, 3), limitByValue(4, 30));
+        answers(sell(1, BTC_USD, 10, 3), limitByValue(4, 30));
 
-assertThat(openIds()).containsExactly(3L); assertThat(answers(bid(5, 10, 1))).containsExactly("locked 10"); }
+        assertThat(openIds()).containsExactly(3L);
+        assertThat(answers(bid(5, 10, 1))).containsExactly("locked 10");
+    }
 
-@Test
+    @Test
     void aRepeatIsToldFromAnotherLadderUnderItsIdEvenIfItFailed() {
         RequestOptions once = RequestOptions.NONE.withOnce();
         answers(bid(1, 10, 500).with(once));
@@ -208,11 +224,18 @@ assertThat(openIds()).containsExactly(3L); assertThat(answers(bid(5, 10, 1))).co
                 .containsExactly("bad_time", "bad_quantity");
     }
 
-    private void quoteTwoShardsUnderALimitOf(long units) { answers(limitByValue(1, units), quote(2, Ladder.builder().bid(10, 5).bid(9, 5)), new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build())); }
+    private void quoteTwoShardsUnderALimitOf(long units) {
+        answers(
+                limitByValue(1, units),
+                quote(2, Ladder.builder().bid(10, 5).bid(9, 5)),
+                new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build()));
+    }
 
-private static Request limitByValue(long id, long units) { return new Request().protectByValue(ANN, id, BTC_USD, units, 60_000); }
+    private static Request limitByValue(long id, long units) {
+        return new Request().protectByValue(ANN, id, BTC_USD, units, 60_000);
+    }
 
-private static Request protect(long id) {
+    private static Request protect(long id) {
         return new Request().protect(ANN, id, BTC_USD, 3, 1000);
     }
 

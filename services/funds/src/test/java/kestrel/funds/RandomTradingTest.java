@@ -188,7 +188,11 @@ class RandomTradingTest {
             if (random.nextInt(5) == 0) {
                 return new Request().protect(account, id, random.nextInt(3), lots, 1L + random.nextInt(500));
             }
-            if (random.nextInt(6) == 0) { return new Request().protectByValue(account, id, random.nextInt(3), 40 * (lots - 1), 1L + random.nextInt(500)); } Ladder.Builder levels = Ladder.builder();
+            if (random.nextInt(6) == 0) {
+                return new Request()
+                        .protectByValue(account, id, random.nextInt(3), 40 * (lots - 1), 1L + random.nextInt(500));
+            }
+            Ladder.Builder levels = Ladder.builder();
             for (int step = random.nextInt(4); step > 0; step--) {
                 levels.bid(middle - step, 1 + random.nextLong(lots)).ask(middle + step, 1 + random.nextLong(lots));
             }

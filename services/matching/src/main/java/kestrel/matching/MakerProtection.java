@@ -1,6 +1,5 @@
 package kestrel.matching;
 
-import kestrel.protocol.ValueLimit;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import kestrel.protocol.Decoder;
@@ -12,6 +11,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Trade;
+import kestrel.protocol.ValueLimit;
 import kestrel.state.FillLimits;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
@@ -30,8 +30,8 @@ final class MakerProtection {
     private final ResultWriter results;
     /** In lots, by pair. */
     private final FillLimits byPair;
-/** In units, by quote asset. */
-private final FillLimits byValue;
+    /** In units, by quote asset. */
+    private final FillLimits byValue;
 
     /** The pulls that have yet to be logged. One that has ended no level has yet to be made, too. */
     private final ArrayDeque<byte[]> unreported = new ArrayDeque<>();
@@ -44,21 +44,31 @@ private final FillLimits byValue;
         this.quoting = quoting;
         this.budget = budget;
         this.results = results;
-        byPair = new FillLimits(memory); byValue = new FillLimits(memory);
+        byPair = new FillLimits(memory);
+        byValue = new FillLimits(memory);
     }
 
     /** One by value has come ahead of its request, to every shard. */
-void set(Pair pair, Request protect) { if (protect.get(OrderField.BY_VALUE) == 0) {
-byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
-results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair)); } }
+    void set(Pair pair, Request protect) {
+        if (protect.get(OrderField.BY_VALUE) == 0) {
+            byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
+            results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair));
+        }
+    }
 
-boolean hasValueLimits() { return byValue.size() > 0; }
+    boolean hasValueLimits() {
+        return byValue.size() > 0;
+    }
 
-/** Returns false if the entry is full first. The same call is then the first thing in the next. */
-boolean take(ValueLimit limit) {
-if (!limit.trips()) { byValue.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis()); }
-else if (byValue.trip(limit.account(), limit.asset())) { pullOthers(limit.account(), limit.asset(), Request.ALL_PAIRS); }
-return reportPulls(); }
+    /** Returns false if the entry is full first. The same call is then the first thing in the next. */
+    boolean take(ValueLimit limit) {
+        if (!limit.trips()) {
+            byValue.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
+        } else if (byValue.trip(limit.account(), limit.asset())) {
+            pullOthers(limit.account(), limit.asset(), Request.ALL_PAIRS);
+        }
+        return reportPulls();
+    }
 
     boolean hasTripped(long account, Pair pair) {
         return byPair.hasTripped(account, pair.id()) || byValue.hasTripped(account, pair.quote());
@@ -71,8 +81,13 @@ return reportPulls(); }
      */
     void onFill(long account, Pair pair, Trade trade, long micros, boolean atOnce) {
         if (byPair.count(account, pair.id(), trade.quantity, micros)) {
-            pull(Cause.TRIP, account, pair, atOnce); }
-if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity), micros)) { pull(Cause.VALUE_TRIP, account, pair, atOnce); pullOthers(account, pair.quote(), pair.id()); } }
+            pull(Cause.TRIP, account, pair, atOnce);
+        }
+        if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity), micros)) {
+            pull(Cause.VALUE_TRIP, account, pair, atOnce);
+            pullOthers(account, pair.quote(), pair.id());
+        }
+    }
 
     /** Returns false if the entry is full before every pull has been logged. */
     boolean reportPulls() {
@@ -104,11 +119,16 @@ if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity),
     }
 
     /** No other pair can trade before the pulls are logged. */
-private void pullOthers(long account, int asset, int pulledPair) {
-for (Pair pair : pairs.all()) { if (pair.quote() == asset && pair.id() != pulledPair && quoting.hasLevels(account, pair.id())) { pull(Cause.VALUE_TRIP, account, pair, false); } } }
+    private void pullOthers(long account, int asset, int pulledPair) {
+        for (Pair pair : pairs.all()) {
+            if (pair.quote() == asset && pair.id() != pulledPair && quoting.hasLevels(account, pair.id())) {
+                pull(Cause.VALUE_TRIP, account, pair, false);
+            }
+        }
+    }
 
-private void pull(Cause cause, long account, Pair pair, boolean atOnce) {
-LadderChange pull = atOnce ? quoting.pull(cause, account, pair) : queued.start(cause, account, pair.id(), 0);
+    private void pull(Cause cause, long account, Pair pair, boolean atOnce) {
+        LadderChange pull = atOnce ? quoting.pull(cause, account, pair) : queued.start(cause, account, pair.id(), 0);
         pull.write(bytes.clear());
         unreported.add(bytes.toArray());
     }

@@ -341,14 +341,25 @@ public final class MatchingMachine implements DerivedMachine {
                 return false;
             }
             results.answerPrompt();
-        } else if (kind == LaneRecord.VALUE_LIMIT) { saltIfEmpty();
-if (budget.isSpent() || !protection.take(slice.valueLimit())) { return false; } results.answer(slice.valueLimit()); }
+        } else if (kind == LaneRecord.VALUE_LIMIT) {
+            saltIfEmpty();
+            if (budget.isSpent() || !protection.take(slice.valueLimit())) {
+                return false;
+            }
+            results.answer(slice.valueLimit());
+        }
         return true;
     }
 
-    private void saltIfEmpty() { if (pairs.isEmpty() && !protection.hasValueLimits()) { memory.salt(slice.salt()); } }
+    private void saltIfEmpty() {
+        if (pairs.isEmpty() && !protection.hasValueLimits()) {
+            memory.salt(slice.salt());
+        }
+    }
 
-private void list(Pair pair) { saltIfEmpty(); if (pairs.has(pair.id())) {
+    private void list(Pair pair) {
+        saltIfEmpty();
+        if (pairs.has(pair.id())) {
             breakers.onChanging(pairs.get(pair.id()), pair.protection().breaker());
         }
         pairs.list(pair);

@@ -1,6 +1,5 @@
 package kestrel.matching;
 
-import kestrel.protocol.ValueLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TradeExtract;
+import kestrel.protocol.ValueLimit;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import net.jqwik.api.Example;
@@ -191,7 +191,12 @@ class MatchingMachineTest {
                     writer.prompt(prompt);
                     reference.prompt(prompt);
                 }
-                if (random.nextInt(30) == 0) { ValueLimit limit = flow.valueLimit(); writer.valueLimit(limit, 0); reference.take(limit); } Request request = flow.next();
+                if (random.nextInt(30) == 0) {
+                    ValueLimit limit = flow.valueLimit();
+                    writer.valueLimit(limit, 0);
+                    reference.take(limit);
+                }
+                Request request = flow.next();
                 writer.request(request);
                 reference.process(request);
             }

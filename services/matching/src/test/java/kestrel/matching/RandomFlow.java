@@ -1,6 +1,5 @@
 package kestrel.matching;
 
-import kestrel.protocol.ValueLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +17,7 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.ValueLimit;
 
 /** Accepted requests of every kind. Few accounts and narrow prices make the rules' corners common. */
 final class RandomFlow {
@@ -66,9 +66,16 @@ final class RandomFlow {
         return new Prompt(pick(pairs).id(), random.nextInt(4) == 0, reference);
     }
 
-    ValueLimit valueLimit() { return new ValueLimit(1L + random.nextInt(accounts), 0, random.nextInt(5) == 0, random.nextInt(200) * (lowestPrice + priceRange), pick(MILLIS)); }
+    ValueLimit valueLimit() {
+        return new ValueLimit(
+                1L + random.nextInt(accounts),
+                0,
+                random.nextInt(5) == 0,
+                random.nextInt(200) * (lowestPrice + priceRange),
+                pick(MILLIS));
+    }
 
-Request next() {
+    Request next() {
         int dice = random.nextInt(13);
         Request request = dice >= 10 ? quoteOrProtect() : placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
         request.number = lastId;

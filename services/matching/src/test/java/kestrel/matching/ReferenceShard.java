@@ -1,6 +1,5 @@
 package kestrel.matching;
 
-import kestrel.protocol.ValueLimit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +35,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Trade;
+import kestrel.protocol.ValueLimit;
 import kestrel.protocol.market.Indication;
 import org.jspecify.annotations.Nullable;
 
@@ -89,16 +89,31 @@ final class ReferenceShard {
     private record Print(int pair, long micros, long price) {}
 
     /** The scope is a pair, or the complement of a quote asset. */
-private record Owner(long account, int scope) {}
+    private record Owner(long account, int scope) {}
 
-    private static final class Guard { final long most; final long windowMillis; final Map<Long, Long> fillsByTime = new HashMap<>(); boolean tripped;
+    private static final class Guard {
+        final long most;
+        final long windowMillis;
+        final Map<Long, Long> fillsByTime = new HashMap<>();
+        boolean tripped;
 
-Guard(long most, long windowMillis) { this.most = most; this.windowMillis = windowMillis; }
+        Guard(long most, long windowMillis) {
+            this.most = most;
+            this.windowMillis = windowMillis;
+        }
 
-boolean trips(long amount, long now) { fillsByTime.merge(now, amount, Long::sum); fillsByTime.keySet().removeIf(micros -> now - micros >= 1000 * windowMillis);
-return fillsByTime.values().stream().reduce(0L, Long::sum) >= most && trip(); }
+        boolean trips(long amount, long now) {
+            fillsByTime.merge(now, amount, Long::sum);
+            fillsByTime.keySet().removeIf(micros -> now - micros >= 1000 * windowMillis);
+            return fillsByTime.values().stream().reduce(0L, Long::sum) >= most && trip();
+        }
 
-boolean trip() { boolean isNews = most > 0 && !tripped; tripped |= isNews; return isNews; } }
+        boolean trip() {
+            boolean isNews = most > 0 && !tripped;
+            tripped |= isNews;
+            return isNews;
+        }
+    }
 
     private final Map<Owner, Guard> guards = new HashMap<>();
     /** Those that the request or uncross at hand has caused. */
@@ -269,7 +284,9 @@ boolean trip() { boolean isNews = most > 0 && !tripped; tripped |= isNews; retur
         if (order.open() == 0) {
             end(order, subject, Outcome.FILLED);
         } else if (order.tif == TimeInForce.IOC) {
-            if (order.market && opposite(order).isEmpty()) { out.detail(Detail.EMPTY_BOOK); } else if (order.market) {
+            if (order.market && opposite(order).isEmpty()) {
+                out.detail(Detail.EMPTY_BOOK);
+            } else if (order.market) {
                 out.detail(makers.contains(opposite(order).getFirst()) ? Detail.BUDGET : Detail.BAND);
             }
             end(order, subject, Outcome.EXPIRED);
@@ -448,7 +465,8 @@ boolean trip() { boolean isNews = most > 0 && !tripped; tripped |= isNews; retur
             }
             return verdict == null ? Outcome.APPLIED : verdict;
         }
-        boolean isTripped = guardOf(quote.account, quote.pair).tripped || guardOf(quote.account, ~terms(quote.pair).quote()).tripped;
+        boolean isTripped = guardOf(quote.account, quote.pair).tripped
+                || guardOf(quote.account, ~terms(quote.pair).quote()).tripped;
         Ladder asked = isTripped ? Ladder.EMPTY : Ladder.of(quote);
         LadderChange change = change(Cause.QUOTE, quote.account, quote.pair);
         for (Order old : levels(change)) {
@@ -518,26 +536,52 @@ boolean trip() { boolean isNews = most > 0 && !tripped; tripped |= isNews; retur
     }
 
     private Outcome protect(Request request) {
-        guards.put(new Owner(request.account, request.pair), new Guard(request.quantity, request.get(OrderField.WINDOW_MILLIS)));
+        guards.put(
+                new Owner(request.account, request.pair),
+                new Guard(request.quantity, request.get(OrderField.WINDOW_MILLIS)));
         write(change(Cause.PROTECT, request.account, request.pair));
         return Outcome.APPLIED;
     }
 
     void take(ValueLimit limit) {
-if (!limit.trips()) { guards.put(new Owner(limit.account(), ~limit.asset()), new Guard(limit.units(), limit.windowMillis())); }
-else if (guardOf(limit.account(), ~limit.asset()).trip()) { pullOthers(limit.account(), Request.ALL_PAIRS); }
-reportPulls(); out.answer(limit); }
+        if (!limit.trips()) {
+            guards.put(new Owner(limit.account(), ~limit.asset()), new Guard(limit.units(), limit.windowMillis()));
+        } else if (guardOf(limit.account(), ~limit.asset()).trip()) {
+            pullOthers(limit.account(), Request.ALL_PAIRS);
+        }
+        reportPulls();
+        out.answer(limit);
+    }
 
-private void guard(Order level, Trade trade, boolean atOnce) {
-if (guardOf(level.account, level.pair).trips(trade.quantity, nowMicros)) { pull(Cause.TRIP, level.account, level.pair, atOnce); }
-if (guardOf(level.account, ~terms(level).quote()).trips(terms(level).cost(trade.price, trade.quantity), nowMicros)) { pull(Cause.VALUE_TRIP, level.account, level.pair, atOnce); pullOthers(level.account, level.pair); } }
+    private void guard(Order level, Trade trade, boolean atOnce) {
+        if (guardOf(level.account, level.pair).trips(trade.quantity, nowMicros)) {
+            pull(Cause.TRIP, level.account, level.pair, atOnce);
+        }
+        if (guardOf(level.account, ~terms(level).quote())
+                .trips(terms(level).cost(trade.price, trade.quantity), nowMicros)) {
+            pull(Cause.VALUE_TRIP, level.account, level.pair, atOnce);
+            pullOthers(level.account, level.pair);
+        }
+    }
 
-private Guard guardOf(long account, int scope) { return guards.getOrDefault(new Owner(account, scope), new Guard(0, 0)); }
+    private Guard guardOf(long account, int scope) {
+        return guards.getOrDefault(new Owner(account, scope), new Guard(0, 0));
+    }
 
-/** The tests' pairs all have one quote asset. */
-private void pullOthers(long account, int pulledPair) { resting.stream().filter(o -> o.level && o.account == account && o.pair != pulledPair).map(o -> o.pair).distinct().sorted().forEach(pair -> pull(Cause.VALUE_TRIP, account, pair, false)); }
+    /** The tests' pairs all have one quote asset. */
+    private void pullOthers(long account, int pulledPair) {
+        resting.stream()
+                .filter(o -> o.level && o.account == account && o.pair != pulledPair)
+                .map(o -> o.pair)
+                .distinct()
+                .sorted()
+                .forEach(pair -> pull(Cause.VALUE_TRIP, account, pair, false));
+    }
 
-private void pull(Cause cause, long account, int pair, boolean atOnce) { LadderChange pull = change(cause, account, pair); pulls.add(atOnce ? pulled(pull) : pull); }
+    private void pull(Cause cause, long account, int pair, boolean atOnce) {
+        LadderChange pull = change(cause, account, pair);
+        pulls.add(atOnce ? pulled(pull) : pull);
+    }
 
     private void reportPulls() {
         for (LadderChange pull : pulls) {

@@ -150,7 +150,7 @@ public final class Terms {
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
             case PROTECTION -> Removal.PROTECTION;
-            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case VALUE_LIMIT, OTHER -> throw new IllegalArgumentException("a removal of a later release");
         };
     }
 

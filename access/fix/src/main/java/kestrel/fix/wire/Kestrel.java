@@ -25,8 +25,8 @@ public final class Kestrel {
     public static final int PROTECTION_QUANTITY = 9004;
 
     public static final int PROTECTION_WINDOW = 9005;
-/** In place of the quantity: a limit across all the pairs with a symbol's quote asset. */
-public static final int PROTECTION_VALUE = 9006;
+    /** In place of the quantity: a limit across all the pairs with a symbol's quote asset. */
+    public static final int PROTECTION_VALUE = 9006;
 
     /** A TestRequest whose id starts with this is answered after the reports of all that the venue has accepted. */
     public static final String SYNC_PREFIX = "sync";

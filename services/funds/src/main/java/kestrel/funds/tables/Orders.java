@@ -183,7 +183,9 @@ public final class Orders {
     }
 
     /** For a ladder that has a new quote: it belongs to that quote's key, and no removal so far covers it. */
-public void renew(int slot, int keyNumber) { orders.set(slot, KIND, (long) keyNumber << KEY_SHIFT | (long) pair(slot) << 32 | CAN_REST); }
+    public void renew(int slot, int keyNumber) {
+        orders.set(slot, KIND, (long) keyNumber << KEY_SHIFT | (long) pair(slot) << 32 | CAN_REST);
+    }
 
     public boolean canRest(int slot) {
         return has(slot, CAN_REST);

@@ -130,18 +130,25 @@ class QuotesTest {
         }
     }
 
-    @Test void aLimitByValuePullsEveryPairsLadder() throws InterruptedException {
-List<Pair> pairs = List.of(venue.newPair(), venue.newPair(), venue.newPair());
-long maker = venue.newAccount(); long taker = venue.newAccount();
-Socket own = web.stream("accounts=" + maker);
-web.post("/v1/protects", body(pairs.getFirst(), maker, "'value':'18','window_ms':60000")).is(200, "{'event':'accepted'}");
-pairs.forEach(pair -> web.post("/v1/quotes", body(pair, maker, "'bids':[['9','2']]")));
+    @Test
+    void aLimitByValuePullsEveryPairsLadder() throws InterruptedException {
+        List<Pair> pairs = List.of(venue.newPair(), venue.newPair(), venue.newPair());
+        long maker = venue.newAccount();
+        long taker = venue.newAccount();
+        Socket own = web.stream("accounts=" + maker);
+        web.post("/v1/protects", body(pairs.getFirst(), maker, "'value':'18','window_ms':60000"))
+                .is(200, "{'event':'accepted'}");
+        pairs.forEach(pair -> web.post("/v1/quotes", body(pair, maker, "'bids':[['9','2']]")));
 
-pairs.subList(0, 2).forEach(pair -> web.post("/v1/orders", body(pair, taker, "'side':'sell','price':'9','quantity':'1'")));
+        pairs.subList(0, 2)
+                .forEach(pair -> web.post("/v1/orders", body(pair, taker, "'side':'sell','price':'9','quantity':'1'")));
 
-for (Pair pair : pairs) { own.awaitReport("{'event':'done','removal':'value_limit','pair':'" + pair.name() + "'}"); } }
+        for (Pair pair : pairs) {
+            own.awaitReport("{'event':'done','removal':'value_limit','pair':'" + pair.name() + "'}");
+        }
+    }
 
-private static MassQuote ladders(long account, long quoteId, Pair... pairs) {
+    private static MassQuote ladders(long account, long quoteId, Pair... pairs) {
         MassQuote quote = new MassQuote();
         quote.setString(117, Long.toString(quoteId));
         quote.setString(1, Long.toString(account));

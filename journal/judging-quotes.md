@@ -10,4 +10,10 @@
 
 `QuotePromisesTest` has a history that was worked out by hand, and 27 ways to doctor it. It caught the checker's own first mistake: a trip during a `fok` was never carried out.
 
-In its first simulated runs it disagreed with the venue once: a resent pull whose first copy never came was rejected as `not_received`, and left the old prices live. The rules treat a pull as a cancel, so the venue was changed. 78 seeds showed nothing else.
+## What it found
+
+- A resent pull whose first copy never came was rejected as `not_received`, and left the old prices live. The rules treat a pull as a cancel, so the venue was changed.
+- A quote outlived a later mass cancel, if an earlier one was still on its way to the shard: funds took the ladder for removed already.
+- **78 seeds that passed showed nothing.** Giving a quote its options dropped its levels, so the traffic was all pulls. Four planted bugs were then all missed, and no protection had tripped. So `QuoteSeedsTest` requires trips.
+
+The limit across pairs is not judged, and the simulator's traders set none.

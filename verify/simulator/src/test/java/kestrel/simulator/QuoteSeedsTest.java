@@ -1,0 +1,30 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class QuoteSeedsTest {
+    private static final int RUNS = 12;
+
+    @Test
+    void theCheckerPassesRunsWithQuotesWhoseProtectionTrips() {
+        AtomicLong trips = new AtomicLong();
+        Run.Trace trace = new Run.Trace(line -> trips.addAndGet(line.contains("< pulled") ? 1 : 0), true);
+        List<Result> results = LongStream.rangeClosed(1, RUNS)
+                .parallel()
+                .mapToObj(seed -> Run.withQuotes(seed, 0, false, seed % 3 == 0, trace))
+                .toList();
+
+        assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());
+        assertThat(results)
+                .filteredOn(result -> result.ending() == Result.Ending.CHECKED)
+                .hasSizeGreaterThan(RUNS / 2);
+        assertThat(trips).hasValueGreaterThan(RUNS);
+    }
+}

@@ -15,5 +15,6 @@
 - A resent pull whose first copy never came was rejected as `not_received`, and left the old prices live. The rules treat a pull as a cancel, so the venue was changed.
 - A quote outlived a later mass cancel, if an earlier one was still on its way to the shard: funds took the ladder for removed already.
 - **78 seeds that passed showed nothing.** Giving a quote its options dropped its levels, so the traffic was all pulls. Four planted bugs were then all missed, and no protection had tripped. So `QuoteSeedsTest` requires trips.
+- The checker's own second mistake, in seed 500 with auctions: it placed a rejected quote at its last sending, although the first was the one decided. It now allows any of them.
 
 The limit across pairs is not judged, and the simulator's traders set none.

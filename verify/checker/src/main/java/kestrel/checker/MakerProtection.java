@@ -3,10 +3,7 @@ package kestrel.checker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 
 /** The makers' protection on one pair: when it must trip, and that each trip is told in its turn. */
 final class MakerProtection {
@@ -15,21 +12,29 @@ final class MakerProtection {
     /** A ladder that has left the book, and has yet to be reported. Its money may be free from the tick on. */
     private record Trip(long account, List<Ladders.Ended> levels, long possibleTick) {}
 
+    /** A stretch of the pair's sends. A request that was sent several times may have been decided at any of them. */
+    private record Sends(long first, long last) {
+        boolean overlaps(Sends other) {
+            return first < other.last && other.first < last;
+        }
+    }
+
     private static final class Maker {
         final ArrayDeque<Fill> window = new ArrayDeque<>();
 
-        /** By each {@code protect}'s place among the pair's sends: whether it has tripped. */
-        final TreeMap<Long, Boolean> trippedAfter = new TreeMap<>(Map.of(0L, false));
+        /** From each {@code protect} that has tripped to the next. */
+        final List<Sends> trips = new ArrayList<>();
 
-        /** The places of the quotes that were rejected for a trip. */
-        final LongArrayList rejected = new LongArrayList();
+        /** The quotes that were rejected for a trip. */
+        final List<Sends> rejected = new ArrayList<>();
 
+        long protectedAt;
         long limit;
         long windowMicros;
         long filled;
 
         boolean isTripped() {
-            return trippedAfter.lastEntry().getValue();
+            return !trips.isEmpty() && trips.getLast().last == Long.MAX_VALUE;
         }
     }
 
@@ -58,7 +63,10 @@ final class MakerProtection {
         maker.windowMicros = request.windowMicros;
         maker.window.clear();
         maker.filled = 0;
-        maker.trippedAfter.put(Math.max(request.firstSend, maker.trippedAfter.lastKey() + 1), false);
+        if (maker.isTripped()) {
+            maker.trips.set(maker.trips.size() - 1, new Sends(maker.protectedAt, request.lastSend));
+        }
+        maker.protectedAt = request.firstSend;
         ladders.expect(Event.Kind.QUOTED, request);
     }
 
@@ -75,7 +83,7 @@ final class MakerProtection {
             maker.filled -= maker.window.remove().quantity;
         }
         if (quantity >= maker.limit - maker.filled) {
-            maker.trippedAfter.put(maker.trippedAfter.lastKey(), true);
+            maker.trips.add(new Sends(maker.protectedAt, Long.MAX_VALUE));
             due.add(account);
         } else {
             maker.window.add(new Fill(venueMicros, quantity));
@@ -115,15 +123,13 @@ final class MakerProtection {
 
     /** Judged last, since the rejection may be heard before the trip. */
     void rejected(Request quote) {
-        maker(quote.account).rejected.addLong(quote.lastSend);
+        maker(quote.account).rejected.add(new Sends(quote.firstSend, quote.lastSend));
     }
 
     void finish() {
         requireAllTold();
         makers.forEach((account, maker) -> {
-            if (maker.rejected.stream()
-                    .anyMatch(send ->
-                            !maker.trippedAfter.headMap(send, true).lastEntry().getValue())) {
+            if (maker.rejected.stream().anyMatch(quote -> maker.trips.stream().noneMatch(quote::overlaps))) {
                 violation("a quote of account " + account + " was rejected, but its last protect never tripped");
             }
         });

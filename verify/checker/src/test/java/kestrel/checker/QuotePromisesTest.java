@@ -230,6 +230,15 @@ class QuotePromisesTest {
     }
 
     @Test
+    void aQuoteMayBeRejectedAheadOfAProtectThatItsResendFollows() {
+        String quote = "options once CANCEL_TAKER 0 0\nquote 1 6 0 BUY 97 1\n";
+        String protect = "protect 1 7 0 1 100\n";
+        String resent = HISTORY.replace(protect, "rejected 1 6 0 REPEATED\n")
+                .replace("quote 1 6 0 BUY 97 1\n", quote + protect + quote);
+        assertThat(broken(resent)).isEmpty();
+    }
+
+    @Test
     void aListingHasEachLevelOnceAndAsALevel() {
         String listed = HISTORY + "order 2 1 0 BUY 99 1\n";
         String level = "standing 1 17 0 SELL 106 1\n";

@@ -326,7 +326,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
         Services services = door.services;
         if (services == null) {
-            close(Closure.NOT_READY, "the gateway has not reached funds and the shards yet");
+            close(
+                    Closure.NOT_READY,
+                    door.standsBy
+                            ? "this site is a standby, and serves nobody until it is promoted"
+                            : "the gateway has not reached funds and the shards yet");
             return;
         }
         if (!services.lease.isHeldNow()) {

@@ -51,6 +51,7 @@ final class BinaryDoor implements Agent {
     @Nullable
     Services services;
 
+    boolean standsBy;
     int impairment;
 
     /** Counts sweeps, as a clock that is cheap to read for every frame and stands still while the process does. */

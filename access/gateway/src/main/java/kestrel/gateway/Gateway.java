@@ -141,7 +141,8 @@ public final class Gateway implements Agent {
     @Override
     public long step(long nowNanos) {
         Venue venue = backend.venue();
-        if (venue != null && services == null && !standsBy()) {
+        door.standsBy = standsBy();
+        if (venue != null && services == null && !door.standsBy) {
             services = new Services(backend, venue, lease, door.memory, platform::crowdedShare);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }

@@ -14,6 +14,7 @@ import kestrel.cli.warm.WarmUp;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.JvmOptions;
 import kestrel.cluster.ProcessLock;
+import kestrel.cluster.SpareMachine;
 import kestrel.cluster.VolatileStorage;
 import kestrel.cluster.ailment.Ailing;
 import kestrel.metrics.MetricsPort;
@@ -67,6 +68,9 @@ public final class NodeCommand implements Runnable {
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
         Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
         node.onActive(folder::shutOutReleasesBefore);
+        if (role == Role.SPARE) {
+            node.offerMachine(new SpareMachine(folder.path()));
+        }
         // Processes that share one host would gain nothing by passing work to each other.
         if (folder.spec().isSpread()) {
             loop.watchStarvation();

@@ -50,7 +50,7 @@ public final class PartitionCommand {
                     .mapToObj(i -> Arguments.place(
                             hosts.isEmpty() ? "127.0.0.1" : hosts.get(i), basePort == 0 ? 0 : basePort + 2 * i))
                     .toList();
-            options.use(site -> {
+            options.change(site -> {
                 Partitions partitions = new Partitions(site);
                 if (abort) {
                     partitions.abort();

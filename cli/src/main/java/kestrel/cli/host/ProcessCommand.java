@@ -48,7 +48,7 @@ public final class ProcessCommand {
         @Override
         public void run() {
             Growth.Place place = Arguments.place(host, basePort);
-            options.use(site -> tell(new Growth(site).add(role, place)));
+            options.change(site -> tell(new Growth(site).add(role, place)));
         }
     }
 
@@ -74,7 +74,7 @@ public final class ProcessCommand {
         @Override
         public void run() {
             Growth.Place place = Arguments.place(host, port);
-            options.use(site -> tell(new Growth(site).replace(name, place)));
+            options.change(site -> tell(new Growth(site).replace(name, place)));
         }
     }
 
@@ -88,7 +88,7 @@ public final class ProcessCommand {
 
         @Override
         public void run() {
-            options.use(site -> {
+            options.change(site -> {
                 ProcessSpec process = new Growth(site).remove(name);
                 System.out.println("removed " + name
                         + (ThisMachine.hosts(process)

@@ -30,7 +30,7 @@ public final class RestartCommands {
             int chosen = partition != -1
                     ? partition
                     : to.isEmpty() ? 0 : options.dir.open().member(to).partition();
-            options.use(site ->
+            options.change(site ->
                     System.out.println(Restarts.handOver(site, chosen, to) + " leads funds partition " + chosen));
         }
     }

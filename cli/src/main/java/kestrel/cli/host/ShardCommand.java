@@ -44,7 +44,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> new Growth(site).move(shard, from, to));
+            options.change(site -> new Growth(site).move(shard, from, to));
             System.out.println("the twin is on " + to);
         }
     }
@@ -66,7 +66,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> {
+            options.change(site -> {
                 List<String> rebuilt = ShardRebuild.run(site, shards, backup);
                 System.out.println(
                         rebuilt.isEmpty()
@@ -83,7 +83,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> System.out.println("moved " + new Growth(site).balance() + " twins"));
+            options.change(site -> System.out.println("moved " + new Growth(site).balance() + " twins"));
         }
     }
 
@@ -105,7 +105,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> System.out.println(
+            options.change(site -> System.out.println(
                     undo
                             ? HotShards.release(site, name)
                                     + " may share its processes; kestrel shard balance fills them"
@@ -125,7 +125,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> Asides.setAside(site, shard));
+            options.change(site -> Asides.setAside(site, shard));
             System.out.println("set aside: its new orders are refused, and what it has been sent waits");
         }
     }
@@ -142,7 +142,7 @@ public final class ShardCommand {
 
         @Override
         public void run() {
-            options.use(site -> Asides.bringBack(site, shard));
+            options.change(site -> Asides.bringBack(site, shard));
             System.out.println("the shard trades again");
         }
     }

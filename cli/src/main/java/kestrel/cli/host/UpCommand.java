@@ -11,6 +11,7 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Progress;
+import kestrel.operations.Standby;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +43,9 @@ public final class UpCommand implements Runnable {
         ClusterFolder folder = ClusterFolder.exists(dir.path) ? open() : create();
         try (Cluster cluster = new Cluster(folder)) {
             WarmUp.up(cluster, timeout);
+            if (folder.file().site() > 0) {
+                new Standby(cluster, timeout).settle().sentences().forEach(Progress::say);
+            }
         }
         System.out.println("the cluster in " + folder.path() + " is live; its gateways are at " + folder.gateways());
     }

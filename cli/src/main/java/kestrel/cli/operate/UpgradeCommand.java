@@ -35,6 +35,13 @@ public final class UpgradeCommand {
             }
             try (Cluster cluster = new Cluster(dir.open())) {
                 requireInstalled(Rulebook.LATEST.version(), cluster.status());
+                if (cluster.sites()
+                        .filter(view ->
+                                !view.sites().hasStandby() || view.best().rules() >= Rulebook.LATEST.version())
+                        .isEmpty()) {
+                    throw new CommandException(
+                            "every process of the standby site must run this release first, and answer");
+                }
             }
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
             // No process need run in the operator's folder, from which hosts' folders and backups are made.

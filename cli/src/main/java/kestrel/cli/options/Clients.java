@@ -1,15 +1,20 @@
 package kestrel.cli.options;
 
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.audit.History;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
+import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
+import kestrel.cluster.Progress;
+import kestrel.cluster.SitesView;
 import kestrel.protocol.client.Accounts;
 
 /** Short sessions for commands that read, or move money. */
@@ -19,6 +24,9 @@ public final class Clients {
     /** Long enough for a process that has just been started to show itself. */
     private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(3);
 
+    /** After this, a site that was made as a standby is asked whether it still is one. */
+    private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(1);
+
     private Clients() {}
 
     public static <T> T with(ClusterFolder folder, Credential key, Function<BlockingClient, T> work) {
@@ -26,6 +34,12 @@ public final class Clients {
             T result = work.apply(client);
             client.endSession();
             return result;
+        } catch (ClientException e) {
+            if (e.timedOut()) {
+                // A standby that is away is the one cause that shows nowhere at this site.
+                sites(folder).ifPresent(view -> view.sentences().forEach(Progress::say));
+            }
+            throw e;
         }
     }
 
@@ -45,7 +59,34 @@ public final class Clients {
     }
 
     private static BlockingClient connect(ClusterFolder folder, Credential key) {
-        Duration timeout = new LocalProcesses(folder).isAllDown() ? DOWN_TIMEOUT : CONNECT_TIMEOUT;
+        if (folder.file().site() > 0) {
+            try {
+                return connect(folder, key, STANDBY_TIMEOUT);
+            } catch (CommandException _) {
+                refuseStandby(folder);
+            }
+        }
+        return connect(folder, key, new LocalProcesses(folder).isAllDown() ? DOWN_TIMEOUT : CONNECT_TIMEOUT);
+    }
+
+    private static void refuseStandby(ClusterFolder folder) {
+        if (sites(folder)
+                .filter(view -> view.isStandby() && !view.isBeingPromoted())
+                .isPresent()) {
+            throw new CommandException(SitesView.ONLY_FOLLOWS);
+        }
+    }
+
+    private static Optional<SitesView> sites(ClusterFolder folder) {
+        if (Files.notExists(folder.credentialFile("cluster"))) {
+            return Optional.empty();
+        }
+        try (Cluster cluster = new Cluster(folder)) {
+            return cluster.sites();
+        }
+    }
+
+    private static BlockingClient connect(ClusterFolder folder, Credential key, Duration timeout) {
         try {
             return BlockingClient.connect(folder.clientOptions(key, 0).accounts(Accounts.none()), timeout, _ -> {});
         } catch (ClientException e) {

@@ -3,6 +3,8 @@ package kestrel.cli.options;
 import java.time.Duration;
 import java.util.function.Consumer;
 import kestrel.cluster.Cluster;
+import kestrel.cluster.CommandException;
+import kestrel.cluster.SitesView;
 import kestrel.operations.Site;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +19,16 @@ public final class SiteOptions {
 
     public Duration timeout() {
         return Arguments.seconds("--timeout", timeoutSeconds);
+    }
+
+    /** For a change that the funds log must record. */
+    public void change(Consumer<Site> work) {
+        use(site -> {
+            if (site.isStandby()) {
+                throw new CommandException(SitesView.ONLY_FOLLOWS);
+            }
+            work.accept(site);
+        });
     }
 
     public void use(Consumer<Site> work) {

@@ -191,6 +191,11 @@ public final class FundsReplica extends Replica {
     }
 
     @Override
+    boolean holdsAllItTold() {
+        return standby != null ? standby.isLive() : super.holdsAllItTold();
+    }
+
+    @Override
     boolean hasJoined() {
         return newcomer == null && standby == null;
     }
@@ -202,6 +207,9 @@ public final class FundsReplica extends Replica {
 
     @Override
     public String waitsFor() {
+        if (standby != null) {
+            return standby.waitsFor();
+        }
         return consensus.leader() != null && state != null && state.venue() != null && owesHandover(state)
                 ? "the order log has no leader; start "
                         + String.join(", ", group.host.mesh().spec().members(ClusterSpec.ORDER))

@@ -40,6 +40,7 @@ import kestrel.replication.site.SiteStatus;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.MemberReplacement;
 import kestrel.replication.watch.Triage;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -54,7 +55,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
     private static final String MOVED =
-            "the venue has moved to its other site, so this one confirms nothing more. To make it the new"
+            "the venue has moved to another site, so this one confirms nothing more. To make it the new"
                     + " standby, run kestrel standby init there, with this folder as --out";
 
     final Group group;
@@ -69,6 +70,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     final Census census;
     final Announcer announcer;
     private final Triage triage;
+    private final MemberReplacement replacement;
     private final DeathWatch deathWatch;
     final Relocations relocations;
     private final LogPlayer player;
@@ -112,6 +114,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
+        replacement = new MemberReplacement(group, leaders, census);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
         deathWatch = new DeathWatch(group, member -> {
@@ -130,8 +133,12 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
             // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(describeEnd(log != null && hasJoined() && consensus.isCurrent() ? log.lastSlicesStamp() : 0));
+            answer.accept(describeEnd(log != null && holdsAllItTold() ? log.lastSlicesStamp() : 0));
         });
+    }
+
+    boolean holdsAllItTold() {
+        return hasJoined() && consensus.isCurrent();
     }
 
     /** The answer to {@link MessageType#ASK_LAST_STAMP}. */
@@ -264,6 +271,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         announcer.setStalled(triage.lacksPartition());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
+            replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
             relocations.save();
             followStopLease();
             if (hasMoved()) {

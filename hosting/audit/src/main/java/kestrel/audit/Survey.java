@@ -11,6 +11,7 @@ import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Sites;
 
 /**
  * What the processes said of themselves at about one moment.
@@ -73,6 +74,11 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
         return missing.stream().distinct().toList();
     }
 
+    /** A standby has no leader of its own, and can log nothing. */
+    public boolean isOfStandby() {
+        return wiring.venue().sites().stage() == Sites.Stage.FOLLOWING;
+    }
+
     /** The latest stamp that every funds partition has committed, or zero while one has no leader or is forking. */
     public long committedStamp() {
         if (wiring.partitions() > listing().partitions()) {
@@ -81,7 +87,7 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
         long stamp = Long.MAX_VALUE;
         for (int partition = 0; partition < listing().partitions(); partition++) {
             List<Copy> members = copies(ServiceNames.funds(partition));
-            if (members.stream().noneMatch(this::leads)) {
+            if (!isOfStandby() && members.stream().noneMatch(this::leads)) {
                 return 0;
             }
             long committed = members.stream()

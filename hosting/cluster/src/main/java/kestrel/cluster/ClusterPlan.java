@@ -205,7 +205,7 @@ public final class ClusterPlan {
      * property is off since a lane has fewer ports; the system tests set it for each fork. It prevents clashes, and its
      * gain was not measured (journal/commands.md).
      */
-    static int findFreePorts(int count) {
+    public static int findFreePorts(int count) {
         Integer lane = Integer.getInteger("kestrel.portLane");
         int width = AUTOMATIC_PORTS / (lane == null ? 1 : PORT_LANES);
         int lowest =

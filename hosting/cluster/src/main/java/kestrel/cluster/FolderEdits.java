@@ -36,7 +36,7 @@ public final class FolderEdits {
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
     private static final Set<String> NOT_INHERITED =
-            Set.of(SECRET, FOLLOWED, "archive.toml", InheritanceFile.NAME + ".toml");
+            Set.of(SECRET, FOLLOWED, OldWitness.CREDENTIAL + ".toml", "archive.toml", InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 

@@ -44,10 +44,14 @@ public final class HostFolder {
         files.add(folder.credentialFile("archive"));
         files.add(folder.credentialFile(InheritanceFile.NAME));
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
-        if (names.stream().anyMatch(name -> folder.member(name).role() == Role.FUNDS)) {
+        // A spare's machine may come to run a funds member.
+        if (names.stream()
+                .map(name -> folder.member(name).role())
+                .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
             files.addAll(new Predecessors(folder).notes());
+            files.add(folder.credentialFile(OldWitness.CREDENTIAL));
         }
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));

@@ -77,6 +77,7 @@ public final class Predecessors implements OldArchives {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
         try {
+            OldWitness.tell(cluster);
             List<Disk> archives = new ArrayList<>();
             for (Path note : notes()) {
                 archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));

@@ -8,11 +8,15 @@ import java.util.Optional;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Sites.Stage;
+import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.SiteStatus.Part;
 
 /** What one site's funds members say of the two sites, taken together. There is at least one. */
 public record SitesView(List<SiteStatus> members) {
+    public static final String ONLY_FOLLOWS =
+            "this site is a standby, which only follows; give --dir the live site's folder";
+
     /** The leader's, or else that of the member which is furthest on. */
     public SiteStatus best() {
         return Collections.min(
@@ -77,6 +81,10 @@ public record SitesView(List<SiteStatus> members) {
     /** Why the standby could not take over and trade, or an empty text. */
     public String whyNotReady() {
         return obstacle().isEmpty() ? best().shortfall() : obstacle();
+    }
+
+    public boolean keepsUp() {
+        return whyNotReady().isEmpty() && best().lagNanos() < SitePlanner.KEEPS_UP_NANOS / 2;
     }
 
     /** For an operator. None if the venue has one site. */

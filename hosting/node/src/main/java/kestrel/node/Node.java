@@ -34,6 +34,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.replication.OrderMachine;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.MemberReplacement;
 import kestrel.replication.watch.OldArchives;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,11 @@ public final class Node implements Agent {
     /** The logs that this process holds, for the simulator to compare with their other copies. */
     public Collection<Source> sources() {
         return sources.get();
+    }
+
+    /** For a spare whose machine may take the place of a lost funds member's. */
+    public void offerMachine(MemberReplacement.Starter starter) {
+        MemberReplacement.serve(mesh, starter);
     }
 
     /** See {@link Leaders#onActive}. */

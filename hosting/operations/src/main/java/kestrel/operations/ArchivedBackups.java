@@ -170,7 +170,8 @@ public final class ArchivedBackups {
     private static void announce(Site site, NoteBackup note) {
         site.await("funds to keep what follows the backup", () -> {
             Survey survey = site.survey();
-            boolean isNoted = survey.wiring().venue().placement().backups().contains(note.ends());
+            boolean isNoted = survey.isOfStandby()
+                    || survey.wiring().venue().placement().backups().contains(note.ends());
             if (!isNoted) {
                 Encoder ends = new Encoder();
                 note.writeFields(ends);

@@ -84,6 +84,9 @@ public final class Backup {
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         Manifest manifest = copy(site, path, earlier, null);
+        if (site.survey().isOfStandby()) {
+            return manifest;
+        }
         try {
             // The logs are still held, so all that follows the backup is there to be archived.
             site.operate(manifest.note());

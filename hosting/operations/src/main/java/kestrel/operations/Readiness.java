@@ -119,6 +119,9 @@ public final class Readiness {
 
     /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
     private Optional<String> leaseObstacle(ProcessSpec process) {
+        if (survey.isOfStandby()) {
+            return Optional.empty();
+        }
         String name = process.name();
         StopPermit permit = new StopPermit(site, survey);
         if (!serves(process)) {

@@ -16,6 +16,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
+import kestrel.cluster.OldWitness;
 import kestrel.cluster.Placer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -183,7 +184,7 @@ public final class Restore {
             }
         }
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
-            long from = wiring.isSettlement(index) ? archiveLedger(folder) : 0;
+            long from = wiring.isSettlement(index) ? archiveLedger(backup, manifest, folder) : 0;
             for (String twin : wiring.twins(index)) {
                 copy(backup, wiring.service(index), folder.dataDir(twin), from);
             }
@@ -199,6 +200,9 @@ public final class Restore {
     private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys, boolean drill) {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
+        if (!drill) {
+            OldWitness.note(folder, last.sites());
+        }
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())
@@ -255,7 +259,8 @@ public final class Restore {
     }
 
     /** Puts the ledger in the archive up to the segment in which the snapshot ends, and returns where that one starts. */
-    private long archiveLedger(ClusterFolder folder) {
+    static long archiveLedger(Path backup, Manifest manifest, ClusterFolder folder) {
+        Folder root = new Folder(new FolderDisk(backup), "", folder.file().id());
         Manifest.Part part = manifest.parts().getLast();
         Segments ledger = BackupCheck.segments(root, part);
         long first = Objects.requireNonNull(

@@ -56,9 +56,13 @@ public final class Site implements AutoCloseable {
 
     /** Lists what was done among the operators' actions. A server can do some things without the key that this takes. */
     void remark(String text) {
-        if (folder.hasOperator()) {
+        if (folder.hasOperator() && !isStandby()) {
             operate(new Remark(text));
         }
+    }
+
+    public boolean isStandby() {
+        return folder.file().site() > 0 && survey().isOfStandby();
     }
 
     /** For an action that needs other changes first. */

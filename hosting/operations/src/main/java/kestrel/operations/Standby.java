@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import kestrel.audit.Patience;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
@@ -31,6 +32,9 @@ public final class Standby {
     /** An election at the live site is no sign that it is lost. */
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
+    /** For a standby that has just started to be attached, or for a burst's lag to pass. */
+    private static final Duration CATCHING_UP = Duration.ofSeconds(15);
+
     private final Cluster cluster;
     private final Duration timeout;
 
@@ -43,6 +47,16 @@ public final class Standby {
     public SitesView view() {
         return cluster.sites()
                 .orElseThrow(() -> new CommandException("no funds member answers; start the site with kestrel up"));
+    }
+
+    /** For a standby: returns how it stands once it is ready and keeps up, or has had the time to be. */
+    public SitesView settle() {
+        Patience patience = new Patience(CATCHING_UP);
+        SitesView now = view();
+        while (follows(now) && now.best().hearsOtherSite() && !now.keepsUp() && patience.waitMore("")) {
+            now = view();
+        }
+        return now;
     }
 
     /** For the live site. See {@link StandbyFolder} for the path and the plan. */
@@ -111,6 +125,7 @@ public final class Standby {
             throw new CommandException(cluster.folder().path() + " is not a standby's folder");
         }
         if (follows(first)) {
+            var _ = settle();
             boolean reached = handOver(force);
             if (!reached && !force) {
                 throw new CommandException("the live site cannot be reached. If it is lost, add --force,"

@@ -26,7 +26,6 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
-import kestrel.protocol.Sites;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.BatchReader;
@@ -56,7 +55,7 @@ public final class StandbyLosses {
     public static Losses find(Site promoted, Path oldPath) {
         ClusterFolder old = StandbyFolder.before(promoted.folder, oldPath);
         Venue venue = promoted.survey().wiring().venue();
-        if (venue.sites().stage() == Sites.Stage.FOLLOWING) {
+        if (promoted.isStandby()) {
             throw new CommandException("this standby has not been promoted");
         }
         return new StandbyLosses(old, venue, venue.sites().sinceMicros()).replay();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import kestrel.client.ReportListener;
 import kestrel.client.TransferBatch;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * also trades with itself, so that the standby has a ledger to derive.
  */
 final class SiteClient implements Agent, ReportListener {
+    static final long UNWATCHED_TICKS = 2;
+
     private static final long ACCOUNTS = 100_000;
     private static final Duration GAP = Duration.ofMillis(60);
     private static final long FUNDS = 1L << 40;
@@ -85,6 +89,23 @@ final class SiteClient implements Agent, ReportListener {
     @Nullable
     ClientException failure() {
         return Objects.requireNonNull(client).failure();
+    }
+
+    /** Rests a quote for one account, and for another a bid that a timer guards. Nobody else has orders at that price. */
+    CompletableFuture<Boolean> leaveUnwatchedOrders() {
+        var _ = client().offer(
+                        new Request()
+                                .quote(
+                                        bidder + 1,
+                                        ++lastId,
+                                        pair.id(),
+                                        Ladder.builder().bid(UNWATCHED_TICKS, 1).build()),
+                        0);
+        var _ = client().offer(
+                        new Request()
+                                .limit(bidder + 2, ++lastId, pair.id(), Side.BUY, TimeInForce.GTC, UNWATCHED_TICKS, 1),
+                        0);
+        return client().cancelAfter(bidder + 2, 1, Duration.ofMinutes(10));
     }
 
     void stop() {

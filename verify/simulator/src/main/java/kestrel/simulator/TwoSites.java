@@ -1,6 +1,7 @@
 package kestrel.simulator;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Closure;
+import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.operate.SetHalted;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteRequest.Kind;
@@ -122,6 +124,9 @@ public final class TwoSites {
             await(
                     "the standby to be ready",
                     () -> standby.count(status -> status.obstacle().isEmpty()) == ClusterSpec.MEMBERS);
+            var _ = answer(loyal::leaveUnwatchedOrders);
+            long since = world.nanos();
+            await("the standby to have those", () -> SiteClient.isAfter(loyal.deposits, since));
             switch (story) {
                 case PLANNED -> handOver();
                 case FORCED -> seize();
@@ -230,6 +235,15 @@ public final class TwoSites {
                     + (listing.isHalted() ? ", and halted" : ", and open"));
         }
         var _ = answer(() -> late.client().operate(new SetHalted(false)));
+        List<OpenOrder> unwatched = new ArrayList<>();
+        var _ = answer(() -> {
+            unwatched.clear();
+            return late.client().listOrders(unwatched::add);
+        });
+        unwatched.removeIf(order -> order.price() != SiteClient.UNWATCHED_TICKS);
+        if (unwatched.size() != (forced ? 0 : 2)) {
+            throw new Failure("of the quote and the guarded order, these are open: " + unwatched);
+        }
         await("the live site to trade", () -> !late.bids.isEmpty() && !late.deposits.isEmpty());
         await(
                 "the live site to be whole",

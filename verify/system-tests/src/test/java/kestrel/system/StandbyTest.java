@@ -28,6 +28,9 @@ class StandbyTest {
                 assertThat(first.run("partition add").err()).contains("has one funds partition");
                 assertThat(first.run("standby promote").err()).contains("is not a standby's folder");
                 assertThat(init(first, files.resolve("third")).err()).contains("the venue has a standby");
+                assertThat(second.run("balances").err()).contains("only follows");
+                second.succeed("restart funds-0 settlement-0");
+                second.succeed("audit");
                 String before = holdings(first);
 
                 assertThat(second.succeed("standby promote")).contains("nothing was lost");
@@ -104,6 +107,27 @@ class StandbyTest {
                 assertThat(second.run("standby promote", "--force").err()).contains("it is detached");
                 first.succeed("up");
                 awaitReady(second);
+            }
+        }
+    }
+
+    @Test
+    void aRestoreThatHasOpenedEndsBothSites() {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                String before = first.succeed("balances");
+                second.succeed("backup", "--to=" + files.resolve("backup"));
+                Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"))
+                        .output();
+                second.succeed("down");
+                try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
+                    restored.succeed("up");
+                    restored.succeed("venue open");
+                    assertThat(restored.succeed("balances")).isEqualTo(before);
+                }
+                // The standby's backup names only the standby's archive, so the witness alone has told the first site.
+                TestCluster.await(() -> first.succeed("status").contains("confirms nothing more"));
             }
         }
     }

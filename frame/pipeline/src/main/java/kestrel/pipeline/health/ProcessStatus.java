@@ -58,7 +58,7 @@ public record ProcessStatus(
         release.write(out.code(warming));
     }
 
-    static ProcessStatus read(Decoder in) {
+    public static ProcessStatus read(Decoder in) {
         return new ProcessStatus(
                 in.flag(),
                 in.flag(),

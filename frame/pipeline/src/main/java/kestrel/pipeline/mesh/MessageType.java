@@ -129,6 +129,10 @@ public enum MessageType {
     CHANGE_SITES,
     /** From a funds member to those that watch it: the venue has moved to its other site. */
     SITE_ENDED,
+    /** Asks a funds member where it takes a process to be. */
+    ASK_ADDRESS,
+    /** Asks a spare whether its machine could run a funds member, or to start that. */
+    HOST_MEMBER,
     /** The sender's secrets have changed, and it signs the link's handshake with those that it has now. */
     PROVE_AGAIN,
     /** Asks a funds member of a restored venue to post the notice that ends the old cluster. */

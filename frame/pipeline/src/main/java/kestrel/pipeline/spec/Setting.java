@@ -14,6 +14,8 @@ public enum Setting {
     SLOW_MARGIN_MS(15, 1),
     /** Absence or sickness after which a twin is started on another process. */
     REPLACE_TWIN_MS(60_000, 10),
+    /** How long a funds member may be out and silent, before a spare's machine takes its place. */
+    REPLACE_MEMBER_MS(60_000, 10),
     /** While a batch is being synced, a small one after it waits at most this long. */
     BATCH_GAP_US(400, 0),
     /** The least time between two sends of results to funds. */

@@ -81,9 +81,9 @@ public final class SiteLease {
         return !held && (renewedAt == NEVER || group.host.platform().nanos() - heldAt > BRIEF_LAPSE_NANOS);
     }
 
-    /** Whether the standby is being promoted by force, or has been. */
+    /** Whether the standby has been promoted or is about to be, or a restore has ended both sites. */
     public boolean hasEnded() {
-        return promoted || (witness != null && witness.saysPromoted());
+        return promoted || (witness != null && (witness.saysPromoted() || witness.saysRestored()));
     }
 
     /** For a lease that {@link #hasLapsed}. */
@@ -109,7 +109,8 @@ public final class SiteLease {
                 witness == null ? "" : witness.trouble(),
                 "",
                 standby.shortfall(nowNanos),
-                0);
+                0,
+                standby.rules(nowNanos));
     }
 
     StandbyProgress standby() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The changes that the live site's leader makes to {@link Sites}: those that operators ask for, and attaching a standby that keeps up. */
 public final class SitePlanner {
     /** A standby keeps up if it lags by less than this. It is attached once it has for as long. */
-    private static final long KEEPS_UP_NANOS = 1_000_000_000;
+    public static final long KEEPS_UP_NANOS = 1_000_000_000;
 
     /** It is logged only if nothing has changed since it was found safe. */
     private record Change(Sites from, Sites to, long term) {}
@@ -38,6 +38,10 @@ public final class SitePlanner {
     public static Optional<String> whyNoStandby(Venue venue) {
         if (venue.sites().isBound()) {
             return Optional.of("the venue has a standby; to replace it, stop it and run kestrel standby detach first");
+        }
+        if (venue.owesFence()) {
+            return Optional.of(
+                    "the venue was restored, and has not ended its old cluster; run kestrel venue open first");
         }
         return isUndivided(venue)
                 ? Optional.empty()

@@ -14,6 +14,7 @@ import kestrel.protocol.Sites;
  * @param obstacle why the standby must not be promoted, or an empty text
  * @param shortfall why it could not trade at once if it were, or an empty text
  * @param compared how many times a standby's member has found a twin's checksum to be the live site's
+ * @param rules the version of the latest that all the standby's processes know, or zero while one does not answer
  */
 public record SiteStatus(
         Sites sites,
@@ -23,7 +24,8 @@ public record SiteStatus(
         String witnessTrouble,
         String obstacle,
         String shortfall,
-        long compared) {
+        long compared,
+        int rules) {
 
     public static final String DETACHED =
             "it is detached, so it may lack confirmed transfers until it has caught up with the live site";
@@ -63,7 +65,8 @@ public record SiteStatus(
                 .text(witnessTrouble)
                 .text(obstacle)
                 .text(shortfall)
-                .varint(compared);
+                .varint(compared)
+                .varint(rules);
     }
 
     public static SiteStatus read(Decoder in) {
@@ -75,6 +78,7 @@ public record SiteStatus(
                 in.text(),
                 in.text(),
                 in.text(),
-                in.varint());
+                in.varint(),
+                in.count());
     }
 }

@@ -59,6 +59,7 @@ public final class StandbyMember {
     private final StandbyPeers peers;
     private final Witness witness;
     private final Derivation derivation;
+    private final InstalledRules rules;
     private final BitSet liveServices = new BitSet();
 
     private @Nullable Learner learner;
@@ -86,6 +87,7 @@ public final class StandbyMember {
         witness =
                 new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
+        rules = new InstalledRules(group.host.mesh());
     }
 
     /** One turn. Returns true, once, when the site has been promoted and the member must join its consensus. */
@@ -96,6 +98,10 @@ public final class StandbyMember {
         if (isPromoted(log, nowNanos)) {
             stopCopying();
             derivation.close();
+            if (sites.stage() == Sites.Stage.HANDED_OVER && sites.pairing() == spec.pairing()) {
+                // Nothing waits for this. It keeps a restore of the old site from opening beside this one.
+                witness.settle(sites.attachment(), Verdict.PROMOTED, _ -> {});
+            }
             followed.close();
             peers.tell(StandbyPeers.Word.JOINED, nowNanos);
             return true;
@@ -110,12 +116,15 @@ public final class StandbyMember {
         if (nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             shortfall = findShortfall();
+            rules.step(nowNanos);
             if (owner.loggedVenue() != null) {
                 derivation.step(nowNanos, owner::takenResults);
             }
         }
         followed.report(
-                commit, nowNanos, () -> new StandbyProgress.Report(spec.pairing(), group.self, commit, unfitness()));
+                commit,
+                nowNanos,
+                () -> new StandbyProgress.Report(spec.pairing(), group.self, commit, unfitness(), rules.least()));
         return false;
     }
 
@@ -165,7 +174,8 @@ public final class StandbyMember {
                 witness.trouble(),
                 obstacle(),
                 shortfall,
-                derivation.compared());
+                derivation.compared(),
+                rules.least());
     }
 
     public void onRequest(SiteRequest request, Consumer<String> answer) {
@@ -188,7 +198,9 @@ public final class StandbyMember {
     }
 
     private SiteLease.Answer answerForLease() {
-        return refuses ? SiteLease.Answer.PROMOTED : mayGrant ? SiteLease.Answer.GRANTED : SiteLease.Answer.UNSURE;
+        return refuses
+                ? SiteLease.Answer.PROMOTED
+                : mayGrant && !witness.saysRestored() ? SiteLease.Answer.GRANTED : SiteLease.Answer.UNSURE;
     }
 
     private void followVenue() {
@@ -259,6 +271,9 @@ public final class StandbyMember {
     private String obstacle() {
         if (owner.loggedVenue() == null) {
             return group.name(group.self) + " is loading its state";
+        }
+        if (witness.saysRestored()) {
+            return "the venue was restored, and has opened elsewhere";
         }
         if (sites.pairing() != spec.pairing()) {
             return "its log does not name it as the venue's standby";

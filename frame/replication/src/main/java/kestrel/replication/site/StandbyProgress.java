@@ -24,13 +24,13 @@ final class StandbyProgress {
      * @param copied the end of what two of the standby's members have synced
      * @param shortfall why the standby could not take over now, or an empty text
      */
-    record Report(long pairing, int member, long copied, String shortfall) {
+    record Report(long pairing, int member, long copied, String shortfall, int rules) {
         void write(Encoder out) {
-            out.i64(pairing).varint(member).varint(copied).text(shortfall);
+            out.i64(pairing).varint(member).varint(copied).text(shortfall).varint(rules);
         }
 
         static Report read(Decoder in) {
-            return new Report(in.i64(), in.count(), in.varint(), in.text());
+            return new Report(in.i64(), in.count(), in.varint(), in.text(), in.count());
         }
     }
 
@@ -94,6 +94,11 @@ final class StandbyProgress {
         return said.size() >= 2
                 ? said.get(1)
                 : said.isEmpty() ? "it is silent" : "only one of its funds members is heard";
+    }
+
+    /** See {@link InstalledRules#least}. */
+    int rules(long nowNanos) {
+        return current(nowNanos).mapToInt(Report::rules).min().orElse(0);
     }
 
     void forEachLink(ObjIntConsumer<Link> action) {

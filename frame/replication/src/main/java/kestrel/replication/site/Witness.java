@@ -51,7 +51,7 @@ final class Witness {
             reading = false;
             readAt = platform.nanos() + (answered ? gapNanos : Math.min(gapNanos, RETRY_NANOS));
             overdueAt = readAt + 4 * gapNanos;
-            if (answered && !saysPromoted()) {
+            if (answered && !saysPromoted() && !saysRestored()) {
                 ifNotPromoted.run();
             }
         });
@@ -69,6 +69,10 @@ final class Witness {
 
     boolean saysPromoted() {
         return latest.verdict() == Verdict.PROMOTED;
+    }
+
+    boolean saysRestored() {
+        return latest.verdict() == Verdict.RESTORED;
     }
 
     boolean saysDetached(long attachment) {

@@ -19,15 +19,19 @@ import kestrel.protocol.Words;
  *
  * <p>Every call blocks, and throws {@code UncheckedIOException} while the witness cannot be reached.
  */
-final class WitnessFiles {
+public final class WitnessFiles {
     private static final String MARK = "witness.txt";
     private static final String VERDICT = ".verdict";
     private static final int MOST_BYTES = 64;
+    /** After every real attachment. */
+    private static final long LAST = 999_999_999_999_999_999L;
 
     enum Verdict {
         NONE,
         DETACHED,
-        PROMOTED
+        PROMOTED,
+        /** A restored venue has taken the place of both sites. */
+        RESTORED
     }
 
     /** How the latest attachment that is over ended. */
@@ -39,8 +43,8 @@ final class WitnessFiles {
     private final Folder folder;
     private final String draft;
 
-    /** @param writer a name that no other user of the witness has */
-    WitnessFiles(Disk disk, long pairing, String writer) {
+    /** No other user of the witness may have the same {@code writer}. */
+    public WitnessFiles(Disk disk, long pairing, String writer) {
         this.disk = disk;
         folder = new Folder(disk, "sites-" + HexFormat.of().toHexDigits(pairing), 0);
         draft = folder.file(writer + ".partial");
@@ -73,6 +77,22 @@ final class WitnessFiles {
         return read();
     }
 
+    public boolean hasPromoted() {
+        return read().verdict == Verdict.PROMOTED;
+    }
+
+    /**
+     * For a restore. Returns false if the standby may have been promoted. A promotion whose file comes later never begins, since
+     * readers go by the last attachment.
+     */
+    public boolean endBothSites() {
+        if (hasPromoted()) {
+            return false;
+        }
+        var _ = settle(LAST, Verdict.RESTORED);
+        return folder.numbers(VERDICT).stream().noneMatch(attachment -> read(attachment).verdict == Verdict.PROMOTED);
+    }
+
     private Word read(long attachment) {
         String path = folder.numbered(attachment, VERDICT);
         byte[] bytes = new byte[MOST_BYTES];
@@ -82,7 +102,7 @@ final class WitnessFiles {
         }
         // Its writer may have stopped before it made the name durable.
         folder.sync();
-        return Stream.of(Verdict.DETACHED, Verdict.PROMOTED)
+        return Stream.of(Verdict.DETACHED, Verdict.PROMOTED, Verdict.RESTORED)
                 .filter(verdict -> Words.of(verdict).equals(text))
                 .map(verdict -> new Word(attachment, verdict))
                 .findAny()

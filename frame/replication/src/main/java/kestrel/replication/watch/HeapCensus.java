@@ -36,6 +36,10 @@ public final class HeapCensus {
     private final Map<Integer, BookPlaces> places = new HashMap<>();
     private final Map<String, List<MemoryUse.Twin>> latest = new HashMap<>();
 
+    synchronized long heapOf(String process) {
+        return heapBytes.getOrDefault(process, 0L);
+    }
+
     synchronized void onReport(String process, MemoryUse use) {
         heapBytes.put(process, use.heapBytes());
         use.twins().forEach(twin -> stateBytes.merge(twin.service(), twin.bytes(), Math::max));

@@ -12,6 +12,7 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
@@ -42,7 +43,7 @@ final class DoorDrill {
 
     /** @param reader reads balances for the doors that have no message for it */
     DoorDrill(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
-        Entrance entrance = new Entrance(Door.ALL, folder, listing);
+        Entrance entrance = new Entrance(Door.ALL, folder, folder.members(Role.GATEWAY), listing);
         int gateways = folder.gateways().size();
         accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, DOORS.size() * gateways);
         for (int i = 0; i < DOORS.size() * gateways; i++) {

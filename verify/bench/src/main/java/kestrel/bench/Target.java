@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
@@ -90,7 +93,11 @@ public final class Target {
     }
 
     public Entrance entrance(Door door) {
-        return new Entrance(door, folder(), listing);
+        List<ProcessSpec> gateways = new ArrayList<>(folder().members(Role.GATEWAY));
+        if (standby != null) {
+            gateways.addAll(standby().folder().members(Role.GATEWAY));
+        }
+        return new Entrance(door, folder(), gateways, listing);
     }
 
     /** Leaves out the processes that do not answer promptly. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StandbyTest {
     @TempDir
     Path files = Path.of("");
+
+    private String witness = "witness";
 
     @Test
     void aVenueMovesToItsStandbyAndBackWithNothingLost() throws IOException {
@@ -132,6 +136,43 @@ class StandbyTest {
         }
     }
 
+    @Test
+    @Tag("external")
+    void aBucketCanBeTheWitness() throws IOException {
+        try (Seaweed server = new Seaweed(Files.createDirectory(files.resolve("weed")));
+                TestCluster first = new TestCluster(files.resolve("first"))) {
+            BucketSpec bucket = server.spec("witness");
+            witness = "witness.toml";
+            Files.writeString(files.resolve(witness), """
+                    version = 1
+                    endpoint = "%s"
+                    region = "%s"
+                    bucket = "%s"
+                    prefix = "%s"
+                    access_key = "%s"
+                    secret_key = "%s"
+                    """.formatted(
+                            bucket.endpoint(),
+                            bucket.region(),
+                            bucket.bucket(),
+                            bucket.prefix(),
+                            bucket.accessKey(),
+                            bucket.secretKey()));
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("standby detach");
+                first.succeed("deposit", "--batch=meanwhile", "--file=" + money());
+                awaitReady(first);
+                awaitReady(second);
+                first.handle.processes().pause(first.folder.names());
+                assertThat(second.succeed("standby promote", "--force")).contains("new history");
+                second.succeed("down");
+                first.handle.processes().resume(first.folder.names());
+                TestCluster.await(() -> first.succeed("status").contains("confirms nothing more"));
+            }
+        }
+    }
+
     private TestCluster addStandby(TestCluster live, Path out) {
         init(live, out).output();
         TestCluster standby = new TestCluster(ClusterFolder.open(out));
@@ -146,7 +187,7 @@ class StandbyTest {
     }
 
     private Invocation init(TestCluster live, Path out) {
-        return live.run("standby init", "--out=" + out, "--witness=" + files.resolve("witness"));
+        return live.run("standby init", "--out=" + out, "--witness=" + files.resolve(witness));
     }
 
     private static void awaitReady(TestCluster standby) {

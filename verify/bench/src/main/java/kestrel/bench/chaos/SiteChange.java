@@ -105,8 +105,8 @@ enum SiteChange implements Scenario {
 
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
-        if (settings.door != Door.BINARY) {
-            throw new CommandException("this scenario uses only the binary door");
+        if (this == LOSE_SITE && settings.door != Door.BINARY) {
+            throw new CommandException("lose-site uses only the binary door");
         }
         return Scenario.snapshotsWithinSeconds(settings);
     }

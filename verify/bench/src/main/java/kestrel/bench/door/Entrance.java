@@ -17,7 +17,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
 import kestrel.pipeline.spec.Endpoints;
-import kestrel.pipeline.spec.Role;
+import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.platform.Tls;
 import kestrel.protocol.Listing;
@@ -32,12 +32,12 @@ public final class Entrance {
     final Credential key;
     final Markets markets;
     private final Door door;
-    private final ClusterFolder folder;
+    private final List<ProcessSpec> gateways;
     private final @Nullable SslContext tls;
 
-    public Entrance(Door door, ClusterFolder folder, Listing listing) {
+    public Entrance(Door door, ClusterFolder folder, List<ProcessSpec> gateways, Listing listing) {
         this.door = door;
-        this.folder = folder;
+        this.gateways = gateways;
         key = folder.operator();
         markets = new Markets(listing);
         tls = door == Door.BINARY ? null : trusting(folder.spec().tls());
@@ -56,7 +56,7 @@ public final class Entrance {
 
     /** One of the endpoints of each gateway that has it. */
     List<Address> addresses(Function<Endpoints, @Nullable Address> endpoint) {
-        List<Address> addresses = folder.members(Role.GATEWAY).stream()
+        List<Address> addresses = gateways.stream()
                 .map(gateway -> endpoint.apply(gateway.endpoints()))
                 .filter(Objects::nonNull)
                 .toList();

@@ -38,6 +38,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Gaps](gaps.md), [a client's own books](own-books.md) | How does a client learn all that changed its balances? |
 | [Price protection](price-protection.md) | Where is the collar applied, and which fees are refused? |
 | [Auctions](auctions.md), [the breaker](breaker.md) | How does a shard do a step of a million trades that no request asks for, and know a minute's highest and lowest trade? |
+| [Quotes](quotes.md) | How can a ladder of 20 levels cost little more than one order, and be pulled in the middle of a sweep? |
 | [Judging auctions](judging-auctions.md) | How does the checker re-run an uncross and a trip, when no client asked for them and each piece has its own time? |
 | [An order's totals](order-totals.md) | Who knows what an order has filled, once its id is used again? |
 | [Custody](custody.md) | How does a reference hold for good? |

@@ -93,6 +93,7 @@ public final class Settings {
                 fleet == null || !(checkLater || stages),
                 "--check-later and --stages are for a run that sends from this machine");
         require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
+        require(workload != Workload.QUOTES || door == Door.BINARY, "--workload quotes uses only the binary door");
         require(!stages || door == Door.BINARY, "--stages times only the binary door");
         require(
                 workload != Workload.AUCTION || (fleet == null && !stages),

@@ -2,8 +2,10 @@ package kestrel.bench.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -54,7 +56,7 @@ public final class Load implements Generators {
             IntFunction<ClientOptions> options,
             Entrance entrance,
             Origin origin) {
-        long firstId = entrance.firstId();
+        long firstId = entrance.firstId(plan.traffic().workload());
         nextChoreId += firstId;
         this.plan = plan;
         this.firstThread = firstThread;
@@ -109,8 +111,10 @@ public final class Load implements Generators {
     public void startCancelling(List<OpenOrder> orders) {
         for (int i = 0; i < lanes.size(); i++) {
             int index = i;
+            Set<List<Long>> ladders = new HashSet<>();
             Iterator<OpenOrder> own = orders.stream()
                     .filter(order -> plan.threadOf(order.account()) == firstThread + index)
+                    .filter(order -> !order.level() || ladders.add(List.of(order.account(), (long) order.pair())))
                     .iterator();
             long[] id = {nextChoreId};
             Lane lane = lanes.get(i);
@@ -118,7 +122,10 @@ public final class Load implements Generators {
                 boolean more = own.hasNext();
                 if (more) {
                     OpenOrder order = own.next();
-                    request.cancel(order.account(), id[0]++, order.pair(), order.clientOrderId());
+                    // A pull would need an id above its quote's, and leave that in a later run's way.
+                    var _ = order.level()
+                            ? request.massCancel(order.account(), id[0]++, order.pair())
+                            : request.cancel(order.account(), id[0]++, order.pair(), order.clientOrderId());
                 }
                 return more;
             }));

@@ -133,7 +133,7 @@ class TrafficTest {
         generate(workload, 10_000, 5, 4, 2, (message, _) -> {
             Request request = message.request;
             sent[0]++;
-            if (message.kind == Message.Kind.READ) {
+            if (message.kind == Message.Kind.READ || request.isOfLadder()) {
                 return;
             }
             List<Long> order = List.of(request.account, request.order());

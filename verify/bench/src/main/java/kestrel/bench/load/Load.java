@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import kestrel.bench.Summary;
 import kestrel.bench.door.Entrance;
 import kestrel.bench.workload.Traffic;
+import kestrel.bench.workload.Workload;
 import kestrel.checker.History;
 import kestrel.checker.ParallelChecker;
 import kestrel.client.Client;
@@ -56,7 +57,9 @@ public final class Load implements Generators {
             IntFunction<ClientOptions> options,
             Entrance entrance,
             Origin origin) {
-        long firstId = entrance.firstId(plan.traffic().workload());
+        // Quotes' ids must lie above those of any earlier run.
+        long firstId =
+                plan.traffic().workload() == Workload.QUOTES ? System.currentTimeMillis() * 10_000 : entrance.firstId();
         nextChoreId += firstId;
         this.plan = plan;
         this.firstThread = firstThread;

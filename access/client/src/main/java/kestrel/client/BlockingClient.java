@@ -14,9 +14,11 @@ import java.util.function.LongConsumer;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Fate;
 import kestrel.protocol.funds.Fill;
+import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
@@ -145,6 +147,11 @@ public final class BlockingClient implements AutoCloseable {
     /** See {@link Client#fills}. */
     public List<Fill> fills(long account, int limit) {
         return await(client -> client.fills(account, limit));
+    }
+
+    /** See {@link Client#closedOrders}. */
+    public AccountReply.ClosedOrders closedOrders(long account, int pair, int limit, FillsMark from) {
+        return await(client -> client.closedOrders(account, pair, limit, from));
     }
 
     /** See {@link Client#cancelAfter}. */

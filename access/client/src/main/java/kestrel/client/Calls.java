@@ -73,6 +73,7 @@ final class Calls {
             return call instanceof Call.ReadBalances
                     || call instanceof AccountCall.ReadOrders
                     || call instanceof AccountCall.ReadFills
+                    || call instanceof AccountCall.ReadClosedOrders
                     || (call instanceof AccountCall.ReadFate read && !read.ofRepeat());
         }
 

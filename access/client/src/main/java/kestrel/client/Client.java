@@ -281,6 +281,16 @@ public final class Client implements Agent {
     }
 
     /**
+     * A page of at most 1,000 of the account's closed orders, the last to end first. Begin at {@link FillsMark#NEWEST}.
+     *
+     * @param pair or {@link Request#ALL_PAIRS}
+     */
+    public CompletableFuture<AccountReply.ClosedOrders> closedOrders(
+            long account, int pair, int limit, FillsMark from) {
+        return query(queries -> queries.closedOrders(account, pair, limit, from));
+    }
+
+    /**
      * Has funds cancel all the account's orders unless this is called again, with the same key and timer name, within the
      * timeout. Zero stops the timer. The result is whether it has run without a break, so false on a renewal means that it has fired.
      */

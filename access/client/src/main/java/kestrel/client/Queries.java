@@ -90,6 +90,13 @@ final class Queries {
         });
     }
 
+    CompletableFuture<AccountReply.ClosedOrders> closedOrders(long account, int pair, int limit, FillsMark from) {
+        return calls.make(
+                ownerOf(account),
+                id -> new AccountCall.ReadClosedOrders(id, account, pair, Math.max(0, limit), from),
+                AccountReply.ClosedOrders.class);
+    }
+
     CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
         return list(
                 rows,

@@ -99,6 +99,11 @@ interface Backend extends Agent {
         page.accept(null);
     }
 
+    /** The same, for a shard's log. */
+    default void searchShard(int shard, Search search, int failures, Consumer<@Nullable Page> page) {
+        page.accept(null);
+    }
+
     ShardStream openAtEnd(int shard);
 
     /** The place is a client's word. If it is false, the stream expires without giving an entry. */

@@ -13,7 +13,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
-/** Answers calls for an account's fills from the ledger, once funds has allowed them. It fails a call retryably rather than cut it short. */
+/** Answers calls for an account's fills and closed orders, once funds has allowed them. It fails a call retryably rather than cut it short. */
 final class FillSearches {
     /** They share one worker of settlement's with the gaps. */
     private static final int MAX_RUNNING = 8;
@@ -23,11 +23,11 @@ final class FillSearches {
 
     private final class Running {
         final String keyId;
-        final AccountCall.ReadFills call;
+        final AccountCall call;
         final Consumer<Reply> answer;
         final long deadlineNanos = nowNanos + PATIENCE_NANOS;
 
-        Running(String keyId, AccountCall.ReadFills call, Consumer<Reply> answer) {
+        Running(String keyId, AccountCall call, Consumer<Reply> answer) {
             this.keyId = keyId;
             this.call = call;
             this.answer = answer;
@@ -44,7 +44,7 @@ final class FillSearches {
     }
 
     void start(String keyId, AccountReply.FillsAllowed allowed, Consumer<Reply> answer) {
-        AccountCall.ReadFills call = allowed.call();
+        AccountCall call = allowed.call();
         if (running.size() >= MAX_RUNNING
                 || running.stream().filter(other -> other.keyId.equals(keyId)).count() >= MAX_FOR_ONE_KEY) {
             answer.accept(new Reply.Failed(call.callId(), Reason.OVERLOADED));
@@ -52,6 +52,14 @@ final class FillSearches {
         }
         Running search = new Running(keyId, call, answer);
         running.add(search);
+        if (call instanceof AccountCall.ReadClosedOrders read) {
+            new ClosedOrderMerge(backend, read, allowed.throughStamp(), reply -> end(search, reply)).start();
+        } else {
+            searchLedger(search, (AccountCall.ReadFills) call, allowed.throughStamp());
+        }
+    }
+
+    private void searchLedger(Running search, AccountCall.ReadFills call, long throughStamp) {
         // One more than was asked for tells whether there are more.
         backend.searchLedger(
                 Search.latest(
@@ -59,9 +67,9 @@ final class FillSearches {
                         call.limit() + 1,
                         call.from().stamp(),
                         call.from().skipped(),
-                        allowed.throughStamp() + 1),
+                        throughStamp + 1),
                 failures,
-                page -> end(search, page));
+                page -> end(search, page == null ? null : fills(call, page)));
     }
 
     void step(long nanos) {
@@ -71,13 +79,11 @@ final class FillSearches {
         }
     }
 
-    private void end(Running search, @Nullable Page page) {
+    private void end(Running search, @Nullable Reply reply) {
         if (running.remove(search)) {
-            failures += page == null ? 1 : 0;
+            failures += reply == null ? 1 : 0;
             search.answer.accept(
-                    page == null
-                            ? new Reply.Failed(search.call.callId(), Reason.RESULTS_PENDING)
-                            : fills(search.call, page));
+                    reply == null ? new Reply.Failed(search.call.callId(), Reason.RESULTS_PENDING) : reply);
         }
     }
 

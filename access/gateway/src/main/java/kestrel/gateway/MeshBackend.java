@@ -29,7 +29,6 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
@@ -174,12 +173,23 @@ final class MeshBackend implements Backend {
 
     @Override
     public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
-        Placement placement = Objects.requireNonNull(leaders.venue()).placement();
-        List<String> twins = placement.twins().get(placement.settlementIndex());
-        mesh.link(twins.get((turn + failures) % twins.size()))
+        List<String> twins = Objects.requireNonNull(leaders.venue()).placement().settlement();
+        search(twins.get((turn + failures) % twins.size()), ServiceNames.SETTLEMENT, search, page);
+    }
+
+    /** The last twin is the one that clients are the least likely to wait for. */
+    @Override
+    public void searchShard(int shard, Search search, int failures, Consumer<@Nullable Page> page) {
+        List<String> twins =
+                Objects.requireNonNull(leaders.venue()).placement().twins().get(shard);
+        search(twins.reversed().get(failures % twins.size()), ServiceNames.shard(shard), search, page);
+    }
+
+    private void search(String twin, String service, Search search, Consumer<@Nullable Page> page) {
+        mesh.link(twin)
                 .call(
                         MessageType.SEARCH,
-                        Historian.question(ServiceNames.SETTLEMENT, search.toStamp() - 1, search),
+                        Historian.question(service, search.toStamp() - 1, search),
                         answer -> page.accept(Historian.pageIn(answer)));
     }
 

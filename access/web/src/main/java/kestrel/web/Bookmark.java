@@ -2,6 +2,9 @@ package kestrel.web;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.protocol.History;
@@ -12,12 +15,12 @@ import kestrel.protocol.client.Closure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place in the ledger, as a client holds it. Its text is signed, since settlement reads from the position, which must
+ * A place in the ledger, or in each shard's log, as a client holds it. Its text is signed, since a twin reads from a position, which must
  * therefore be one that it gave out.
  *
  * @param sinceStamp of the first entry wanted
  */
-record Bookmark(long history, long position, long sinceStamp) {
+record Bookmark(long history, List<Long> positions, long sinceStamp) {
     private static final int SIGNATURE_CHARS = 24;
     private static final long LATEST_MICROS = Stamp.micros(Long.MAX_VALUE);
 
@@ -25,7 +28,7 @@ record Bookmark(long history, long position, long sinceStamp) {
     static Bookmark from(Fields fields, Field field, long history, String secret) {
         long sinceStamp = Stamp.at(Math.clamp(fields.micros(Field.SINCE), 0, LATEST_MICROS));
         if (!fields.has(field)) {
-            return new Bookmark(history, 0, sinceStamp);
+            return new Bookmark(history, List.of(0L), sinceStamp);
         }
         String text = fields.text(field);
         Bookmark read = parse(text.split("-", -1));
@@ -38,26 +41,36 @@ record Bookmark(long history, long position, long sinceStamp) {
                         read.text(secret).getBytes(StandardCharsets.UTF_8), text.getBytes(StandardCharsets.UTF_8))) {
             throw HttpError.malformed("the " + field.word + " is damaged, or is not from this venue");
         }
-        return new Bookmark(history, read.position, Math.max(sinceStamp, read.sinceStamp));
+        return new Bookmark(history, read.positions, Math.max(sinceStamp, read.sinceStamp));
     }
 
     Search resume(Search search) {
-        return search.between(sinceStamp, Long.MAX_VALUE).from(position);
+        return resume(search, 0);
+    }
+
+    Search resume(Search search, int log) {
+        return search.between(sinceStamp, Long.MAX_VALUE).from(log < positions.size() ? positions.get(log) : 0);
     }
 
     Bookmark after(Page page) {
-        return new Bookmark(history, page.reached(), sinceStamp);
+        return new Bookmark(history, List.of(page.reached()), sinceStamp);
     }
 
     String text(String secret) {
-        String place = history + "-" + position + "-" + sinceStamp;
+        String place = history + "-" + positions.stream().map(String::valueOf).collect(Collectors.joining(".")) + "-"
+                + sinceStamp;
         return place + "-" + Key.hash(secret + ":page:" + place).substring(0, SIGNATURE_CHARS);
     }
 
     private static @Nullable Bookmark parse(String[] parts) {
         try {
             return parts.length == 4
-                    ? new Bookmark(Long.parseLong(parts[0]), Long.parseLong(parts[1]), Long.parseLong(parts[2]))
+                    ? new Bookmark(
+                            Long.parseLong(parts[0]),
+                            Stream.of(parts[1].split("\\.", -1))
+                                    .map(Long::valueOf)
+                                    .toList(),
+                            Long.parseLong(parts[2]))
                     : null;
         } catch (NumberFormatException _) {
             return null;

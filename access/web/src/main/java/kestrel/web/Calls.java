@@ -14,11 +14,14 @@ import kestrel.client.Step;
 import kestrel.doors.Login;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Key;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.FillsMark;
@@ -86,13 +89,14 @@ final class Calls {
                 yield read(
                         client.get(),
                         asked -> asked.fills(account, limit, readMark(fields))
-                                .thenApply(page -> fills(
-                                        account,
-                                        page.rows(),
-                                        page.next() == null
-                                                ? ""
-                                                : page.next().stamp() + "-"
-                                                        + page.next().skipped())));
+                                .thenApply(page -> fills(account, page.rows(), text(page.next()))));
+            }
+            case CLOSED_ORDERS -> {
+                int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
+                yield read(
+                        client.get(),
+                        asked -> asked.closedOrders(account, pair, limit, readMark(fields))
+                                .thenApply(page -> closedOrders(account, page)));
             }
             case CANCEL_AFTER -> TimerCalls.make(AccountCall.Timer.Step.START, fields, client.get(), defaultTimer);
             case RENEW_TIMER -> TimerCalls.make(AccountCall.Timer.Step.RENEW, fields, client.get(), defaultTimer);
@@ -103,6 +107,7 @@ final class Calls {
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
             case HISTORY -> shift.ledger.fills(login.key(), account, fields, shift.markets());
             case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets());
+            case ORDER_FEED -> shift.ledger.orderEvents(login.key(), fields, shift.markets());
             case LISTING -> listing(shift);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
@@ -126,7 +131,7 @@ final class Calls {
         return switch (operation) {
             case DEPTH -> 2L * LEVEL_BYTES * levels(fields);
             case TRADES -> TRADES_BYTES;
-            case HISTORY, LEDGER -> PAGE_BYTES;
+            case HISTORY, LEDGER, ORDER_FEED -> PAGE_BYTES;
             default -> 0;
         };
     }
@@ -183,6 +188,34 @@ final class Calls {
             }
             out.endArray();
         };
+    }
+
+    private static Body closedOrders(long account, AccountReply.ClosedOrders page) {
+        return (markets, out) -> {
+            out.number("account", account).name("orders").array();
+            for (ClosedOrder order : page.rows()) {
+                out.object().number("time_us", order.timeMicros()).number("client_order_id", order.clientOrderId());
+                out.text("pair", markets.pair(order.pair()).name())
+                        .word("side", order.side())
+                        .word("reason", order.outcome());
+                if (order.total() > 0) {
+                    Reports.writeOrder(
+                            new OrderState(order.label(), order.price(), order.total(), order.filled(), 0),
+                            order.pair(),
+                            markets,
+                            out);
+                }
+                out.endObject();
+            }
+            out.endArray();
+            if (page.next() != null) {
+                out.text("next_page", text(page.next()));
+            }
+        };
+    }
+
+    private static String text(@Nullable FillsMark mark) {
+        return mark == null ? "" : mark.stamp() + "-" + mark.skipped();
     }
 
     private static FillsMark readMark(Fields fields) {

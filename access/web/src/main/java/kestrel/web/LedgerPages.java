@@ -61,6 +61,15 @@ final class LedgerPages {
                         key, page, from.after(page), cluster.secret().get().origin()));
     }
 
+    /** A page of the feed of orders. */
+    CompletableFuture<Calls.Body> orderEvents(Key key, Fields fields, Markets markets) {
+        // So that a cursor of the ledger is not taken for one of these.
+        String secret = cluster.secret() + ":orders";
+        Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
+        return search(
+                key, () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
+    }
+
     Bookmark bookmark(Fields fields, Field field, Markets markets) {
         return Bookmark.from(
                 fields,
@@ -69,7 +78,7 @@ final class LedgerPages {
                 cluster.secret().get().origin());
     }
 
-    private CompletableFuture<Page> search(Key key, Supplier<Optional<Page>> search) {
+    private <T> CompletableFuture<T> search(Key key, Supplier<Optional<T>> search) {
         if (!start(key)) {
             return CompletableFuture.failedFuture(
                     HttpError.of(Reason.OVERLOADED, "too many searches of the ledger are running"));

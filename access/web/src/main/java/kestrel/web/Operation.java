@@ -74,6 +74,8 @@ enum Operation {
     ORDERS("GET", "/v1/orders", mask(ACCOUNT), mask(PAIR)),
     BALANCES("GET", "/v1/balances", mask(ACCOUNT), mask()),
     FILLS("GET", "/v1/fills", mask(ACCOUNT), mask(LIMIT, PAGE)),
+    CLOSED_ORDERS("GET", "/v1/orders/closed", mask(ACCOUNT), mask(PAIR, LIMIT, PAGE)),
+    ORDER_FEED("GET", "/v1/orders/feed", mask(), mask(SINCE, CURSOR)),
     HISTORY("GET", "/v1/history", mask(ACCOUNT), mask(SINCE, PAGE)),
     LEDGER("GET", "/v1/ledger", mask(), mask(SINCE, CURSOR)),
     LISTING("GET", "/v1/listing", mask(), mask()),
@@ -111,7 +113,7 @@ enum Operation {
     /** Funds then checks the key. The others rest on the gateway's copy of it. */
     boolean isAnsweredByFunds() {
         return switch (this) {
-            case HISTORY, LEDGER, LISTING, KEY, DEPTH, TRADES -> false;
+            case HISTORY, LEDGER, ORDER_FEED, LISTING, KEY, DEPTH, TRADES -> false;
             default -> true;
         };
     }
@@ -125,7 +127,7 @@ enum Operation {
     }
 
     boolean readsAccount() {
-        return this == STATUS || this == ORDERS || this == BALANCES || this == FILLS;
+        return this == STATUS || this == ORDERS || this == BALANCES || this == FILLS || this == CLOSED_ORDERS;
     }
 
     /** Whether it goes into the funds log under a client order id, and is answered by a report. */

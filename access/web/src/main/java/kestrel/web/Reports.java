@@ -59,10 +59,12 @@ final class Reports {
 
     static Json writeGap(Gap gap, Markets markets, Json out) {
         out.number("from_us", gap.fromMicros()).number("to_us", gap.toMicros());
+        return writePairs(gap.shard(), markets, out);
+    }
+
+    static Json writePairs(int shard, Markets markets, Json out) {
         out.name("pairs").array();
-        markets.listing().pairs().stream()
-                .filter(pair -> pair.shard() == gap.shard())
-                .forEach(pair -> out.text(pair.name()));
+        markets.listing().pairs().stream().filter(pair -> pair.shard() == shard).forEach(pair -> out.text(pair.name()));
         return out.endArray();
     }
 
@@ -227,7 +229,7 @@ final class Reports {
         writeLabel(order.label(), out);
     }
 
-    private static void writeLabel(String label, Json out) {
+    static void writeLabel(String label, Json out) {
         if (!label.isEmpty()) {
             out.text("label", label);
         }

@@ -1,5 +1,6 @@
 package kestrel.cli.gateway;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import kestrel.audit.History;
@@ -29,7 +30,12 @@ final class GatewayLedger implements LedgerSource {
         return attempt(() -> history().now().ledgerPage(search));
     }
 
-    private static Optional<Page> attempt(Supplier<Page> search) {
+    @Override
+    public Optional<Map<Integer, Page>> shardPages(Map<Integer, Search> searches) {
+        return attempt(() -> history().now().shardPages(searches));
+    }
+
+    private static <T> Optional<T> attempt(Supplier<T> search) {
         try {
             return Optional.of(search.get());
         } catch (CommandException _) {

@@ -1,5 +1,6 @@
 package kestrel.cli.read;
 
+import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.KeyOption;
@@ -8,13 +9,40 @@ import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
+import kestrel.protocol.ClosedOrder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Request;
 import kestrel.protocol.Words;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.FillsMark;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "orders", description = "Prints the open orders as CSV.")
+@Command(name = "orders", description = "Prints the open orders, or an account's closed ones, as CSV.")
 public final class OrdersCommand implements Runnable {
     private static final String HEADER = "account,client_order_id,pair,side,price,quantity";
+
+    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label";
+
+    static final class Closed {
+        @Option(names = "--closed", required = true, description = "Those that have ended, the last first.")
+        boolean wanted;
+
+        @Option(names = "--account", required = true, paramLabel = "N", description = "Whose they are.")
+        long account;
+
+        @Option(names = "--pair", paramLabel = "NAME", description = "Only this pair's.")
+        @Nullable
+        String pair;
+    }
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    Closed closed;
 
     @Mixin
     DirOption dir = new DirOption();
@@ -25,7 +53,40 @@ public final class OrdersCommand implements Runnable {
     @Override
     public void run() {
         ClusterFolder folder = dir.open();
-        Clients.run(folder, keyFile.or(folder::traderOrOperator), OrdersCommand::print);
+        Clients.run(folder, keyFile.or(folder::traderOrOperator), client -> {
+            if (closed == null) {
+                print(client);
+            } else {
+                printClosed(client, closed);
+            }
+        });
+    }
+
+    private static void printClosed(BlockingClient client, Closed which) {
+        Listing listing = client.markets().listing();
+        int pair = which.pair == null
+                ? Request.ALL_PAIRS
+                : Arguments.pair(listing, which.pair).id();
+        try (CsvOutput out = CsvOutput.toStandardOutput(CLOSED_HEADER).withProgress(new Progress("orders", 0))) {
+            for (FillsMark from = FillsMark.NEWEST; from != null; ) {
+                AccountReply.ClosedOrders page =
+                        client.closedOrders(which.account, pair, AccountCall.ReadFills.MAX_ROWS, from);
+                Columns columns = new Columns(client.markets().listing(), out);
+                for (ClosedOrder order : page.rows()) {
+                    out.number(which.account).number(order.clientOrderId());
+                    columns.pair(order.pair()).text(Words.of(order.side()));
+                    if (order.total() == 0) {
+                        out.empty(3);
+                    } else {
+                        columns.priceAndQuantity(order.pair(), order.price(), order.total());
+                        columns.quantity(order.pair(), order.filled());
+                    }
+                    out.text(Words.of(order.outcome())).number(order.timeMicros());
+                    (order.label().isEmpty() ? out.empty() : out.anyText(order.label())).endRow();
+                }
+                from = page.next();
+            }
+        }
     }
 
     private static void print(BlockingClient client) {

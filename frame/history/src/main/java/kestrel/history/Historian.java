@@ -3,6 +3,8 @@ package kestrel.history;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
@@ -23,7 +25,7 @@ import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the ledger's index up to date on a process that holds settlement, takes shards' checkpoints, and answers searches of any log.
+ * Keeps the indexes of the ledger and of the shards' logs up to date, takes shards' checkpoints, and answers searches of any log.
  * The process's own thread only hands work to workers, which read the files.
  */
 public final class Historian implements Agent {
@@ -35,6 +37,7 @@ public final class Historian implements Agent {
         FAILED
     }
 
+    private static final String LACKING = "its archive lacks entries that another copy may have";
     private static final int MAX_SEARCHES = 256;
     private static final long WAIT_NANOS = 200_000_000;
     private static final long POLL_NANOS = 1_000_000;
@@ -49,6 +52,8 @@ public final class Historian implements Agent {
         /** Where the log ended once it had passed the stamp. */
         long end = -1;
 
+        final Lacks lacks = new Lacks();
+
         Asked(Decoder question, Consumer<Encoder> answer, long deadlineNanos) {
             service = question.text();
             throughStamp = question.i64();
@@ -56,12 +61,20 @@ public final class Historian implements Agent {
             this.answer = answer;
             this.deadlineNanos = deadlineNanos;
         }
+
+        /** An order's history is not left short by a gap, since that is made again from the funds log. */
+        boolean passesOver() {
+            return !lacks.isEmpty() && search.topic() != Search.Topic.ORDER;
+        }
     }
 
     private final Host host;
     private final Archive archive;
     private final LedgerIndex index;
     private final Checkpoints checkpoints;
+    private final Folder indexFolder;
+    private final OrderIndexer orderIndexer;
+    private final Map<String, ShardRecord> records = new ConcurrentHashMap<>();
     private final List<Asked> waiting = new ArrayList<>();
     private final List<Asked> running = new ArrayList<>();
     // Each belongs to one worker.
@@ -81,6 +94,8 @@ public final class Historian implements Agent {
         checkpoints =
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);
+        this.indexFolder = indexFolder;
+        orderIndexer = new OrderIndexer(host, this::recordOf);
         host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
             if (waiting.size() + running.size() < MAX_SEARCHES) {
                 waiting.add(new Asked(question, answer, host.platform().nanos() + WAIT_NANOS));
@@ -109,6 +124,7 @@ public final class Historian implements Agent {
             extendIndex(nowNanos);
         }
         checkpoints.step(nowNanos);
+        orderIndexer.step(nowNanos);
         if (searcher != null && searcher.isHung()) {
             Stream.concat(running.stream(), waiting.stream())
                     .forEach(asked -> asked.answer.accept(
@@ -171,20 +187,24 @@ public final class Historian implements Agent {
         if (searcher == null) {
             searcher = host.archiveWatch.newWorker("search");
         }
-        long start = log.start();
+
         running.add(asked);
-        searcher.submit(() -> search(asked, log.segments(), start), out -> {
+        searcher.submit(() -> search(asked, log.segments()), out -> {
             if (running.remove(asked)) {
-                asked.answer.accept(out);
+                boolean isUnsure = asked.passesOver() && !source.store().confirmsLack(asked.lacks.holes());
+                asked.answer.accept(isUnsure ? new Encoder().code(Answer.FAILED).text(LACKING) : out);
             }
         });
         return true;
     }
 
-    private Encoder search(Asked asked, Segments segments, long start) {
+    private Encoder search(Asked asked, Segments segments) {
         Encoder out = new Encoder();
         try {
-            Page page = find(asked, segments, start);
+            Page page = find(asked, segments);
+            if (asked.passesOver() && !host.isArchiveThere()) {
+                return out.code(Answer.FAILED).text(LACKING);
+            }
             page.write(out.code(Answer.FOUND));
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
             out.code(Answer.FAILED).text(String.valueOf(e.getMessage()));
@@ -192,16 +212,30 @@ public final class Historian implements Agent {
         return out;
     }
 
-    private Page find(Asked asked, Segments segments, long start) {
+    private Page find(Asked asked, Segments segments) {
         if (asked.service.equals(ServiceNames.SETTLEMENT)) {
             return searchLedger(asked.search, searched.open(segments, archive::segments, asked.end));
         }
         if (ServiceNames.isFunds(asked.service)) {
             return new RequestSearch(asked.search, searched.open(segments, archive::segments, asked.end)).run();
         }
-        return asked.search.topic() == Search.Topic.CHECKPOINT
-                ? checkpoints.read(asked.service, asked.search)
-                : ResultSearch.run(asked.search, searched.open(segments, () -> null, asked.end), start);
+        ShardRecord record = recordOf(asked.service);
+        LogFiles log = searched.open(segments, record.archive()::segments, asked.end);
+        return switch (asked.search.topic()) {
+            case CHECKPOINT -> checkpoints.read(asked.service, asked.search);
+            case CLOSED -> new ClosedOrderSearch(asked.search, log, record.index(), asked.lacks).run();
+            default -> new ResultSearch(asked.search, log, record.index(), asked.lacks).run();
+        };
+    }
+
+    private ShardRecord recordOf(String shard) {
+        return records.computeIfAbsent(
+                shard,
+                _ -> new ShardRecord(
+                        archive.beside(shard),
+                        new OrderIndex(
+                                new Folder(indexFolder.disk(), shard + "-index", indexFolder.clusterId()),
+                                host.tuning().get(Setting.SEGMENT_BYTES))));
     }
 
     private Page searchLedger(Search search, LogFiles ledger) {

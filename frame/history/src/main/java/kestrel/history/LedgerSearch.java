@@ -19,8 +19,6 @@ import kestrel.protocol.operate.RetireBatch;
 final class LedgerSearch {
     static final int PROBE_BYTES = 2048;
     private static final int DENSE_ENTRIES = 16;
-    /** With more accounts than this, reading a stretch whole is as quick as looking each up. */
-    private static final int MAX_LOOKED_UP = 256;
 
     private final Search search;
     private final LogFiles ledger;
@@ -87,7 +85,7 @@ final class LedgerSearch {
             position = end;
             return;
         }
-        if (hasManyAccounts()) {
+        if (search.hasManyAccounts()) {
             scan(end);
             return;
         }
@@ -106,13 +104,6 @@ final class LedgerSearch {
         if (goesOn()) {
             position = end;
         }
-    }
-
-    private boolean hasManyAccounts() {
-        return search.accounts().slices().stream()
-                        .mapToLong(slice -> Math.min(slice.last() - slice.first(), MAX_LOOKED_UP) + 1)
-                        .sum()
-                > MAX_LOOKED_UP;
     }
 
     private void findPositions(Stretch stretch) {
@@ -186,7 +177,7 @@ final class LedgerSearch {
                 reader.postings(notice);
                 yield posted;
             }
-            case SLICES, CHECKPOINT -> false;
+            case SLICES, CHECKPOINT, EVENTS, CLOSED -> false;
             case ORDER -> kind == LedgerRecord.TRADE && trade.sideOf(owner, search.id()) != null;
             case TRADE -> kind == LedgerRecord.TRADE && trade.pair == owner && trade.tradeSeq == search.id();
             case FEED, GAP ->

@@ -1,9 +1,13 @@
 package kestrel.history;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.log.Block;
@@ -54,6 +58,23 @@ final class LogFiles {
                 .filter(Objects::nonNull)
                 .mapToLong(Long::longValue)
                 .min();
+    }
+
+    /** The first file of each stretch of so many bytes, in the log or its archive. Only those start alike on every copy. */
+    NavigableSet<Long> stretches(long stretchBytes) {
+        archived = archive.get();
+        Map<Long, Long> firsts = new HashMap<>();
+        Stream.of(own, archived)
+                .filter(Objects::nonNull)
+                .flatMap(files -> files.starts().headSet(end, false).stream())
+                .forEach(start -> firsts.merge(start / stretchBytes, start, Math::min));
+        return new TreeSet<>(firsts.values());
+    }
+
+    /** Whether a position that could not be read lies before every file. */
+    boolean isBeforeStart(long position) {
+        return Stream.of(own, archived)
+                .allMatch(files -> files == null || files.starts().floor(position) == null);
     }
 
     /** The start of a file from which to read for a stamp, or the position if that is later. */

@@ -2,6 +2,7 @@ package kestrel.history;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 
 /**
@@ -12,7 +13,7 @@ import kestrel.protocol.client.Accounts;
  * @param fromStamp of the first entry wanted, or in the ledger the time of the first record
  * @param toStamp just after the last
  * @param endStamp no entry of the ledger is read from here on. Up to here, any may hold a long uncross's trades from before {@code toStamp}
- * @param accounts only for {@link Topic#FEED} and {@link Topic#GAP}
+ * @param accounts only for {@link Topic#FEED}, {@link Topic#GAP} and {@link Topic#EVENTS}
  * @param position where the search goes on from: zero, and then each page's {@link Page#next}
  */
 public record Search(
@@ -44,12 +45,19 @@ public record Search(
         /** Of a funds log: all slices of the lane that the id names. */
         SLICES,
         /** Of a shard: the bytes of its latest {@link Checkpoints checkpoint} before {@code toStamp}. */
-        CHECKPOINT;
+        CHECKPOINT,
+        /** Of a shard: the entries that have events of the accounts, until they fill as many bytes as the id says. */
+        EVENTS,
+        /** See {@link Search#closed}. */
+        CLOSED;
 
         boolean hasAccounts() {
-            return this == FEED || this == GAP;
+            return this == FEED || this == GAP || this == EVENTS;
         }
     }
+
+    /** With more accounts than this, reading a stretch whole is as quick as looking each up. */
+    private static final int MAX_LOOKED_UP = 256;
 
     /** Over all time. */
     public static Search of(Topic topic, long owner, long id) {
@@ -72,6 +80,32 @@ public record Search(
      */
     public static Search latest(long account, int count, long newestStamp, long skipped, long toStamp) {
         return new Search(Topic.LATEST, account, count, newestStamp, toStamp, toStamp, Accounts.none(), skipped);
+    }
+
+    public static Search eventsOf(Accounts accounts, int fullBytes) {
+        return new Search(Topic.EVENTS, 0, fullBytes, 0, Long.MAX_VALUE, accounts, 0);
+    }
+
+    /**
+     * Of a shard: about so many of the account's closed orders, newest first, each as an entry of its own. The page has all from the
+     * stamp that is its {@link Page#next} on.
+     *
+     * @param pair or {@link Request#ALL_PAIRS}
+     */
+    public static Search closed(long account, int pair, int count, long newestStamp, long toStamp) {
+        return new Search(Topic.CLOSED, account, count, newestStamp, toStamp, Accounts.none(), pair + 1L);
+    }
+
+    boolean hasManyAccounts() {
+        return accounts.slices().stream()
+                        .mapToLong(slice -> Math.min(slice.last() - slice.first(), MAX_LOOKED_UP) + 1)
+                        .sum()
+                > MAX_LOOKED_UP;
+    }
+
+    /** For {@link Topic#CLOSED}. */
+    boolean wants(int pair) {
+        return position == Request.ALL_PAIRS + 1 || position == pair + 1;
     }
 
     public Search between(long from, long to) {

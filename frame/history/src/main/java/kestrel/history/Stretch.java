@@ -89,7 +89,7 @@ record Stretch(long from, Cursor to, long lastEntry, long firstStamp, long lastS
         return (long) bucket << (HASH_BITS - bucketBits + OFFSET_BITS);
     }
 
-    private static long mix(long value) {
+    static long mix(long value) {
         long mixed = (value ^ (value >>> 32)) * 0x9E37_79B9_7F4A_7C15L;
         return (mixed ^ (mixed >>> 29)) * 0xD6E8_FEB8_6659_FD93L;
     }

@@ -36,6 +36,11 @@ public final class Archive {
         return new Archive(folder, processName, true);
     }
 
+    /** The same, for another log in the same place. */
+    public Archive beside(String service) {
+        return ofTail(new Folder(folder.disk(), service, folder.clusterId(), folder.historyTag()), processName);
+    }
+
     /** As {@link Segments#readAfter}. */
     public boolean readAfter(Cursor cursor, long limit, int wantedBytes, Block into) {
         return segments().readAfter(cursor, limit, wantedBytes, into);

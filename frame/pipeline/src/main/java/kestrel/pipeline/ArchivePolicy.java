@@ -96,7 +96,7 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
     }
 
     private boolean keepsRecord() {
-        return forGood || tuning.get(Setting.ARCHIVE_FUNDS_DAYS) > 0;
+        return forGood || tuning.recordMicros() > 0;
     }
 
     private long olderBackup() {

@@ -120,8 +120,12 @@ final class ArchiveScrubber {
 
     /** The same, unless the place is known to be lost or expired. */
     void suspect(long position) {
+        suspected |= expects(position);
+    }
+
+    boolean expects(long position) {
         Map.Entry<Long, Loss> loss = losses.floorEntry(position);
-        suspected |= position >= start
+        return position >= start
                 && (loss == null || position >= loss.getValue().lost().next().position());
     }
 

@@ -118,7 +118,7 @@ final class CopyServer {
         if (log == null || store.archiver == null || !store.wholeness().hasLog() || from.position() >= log.start()) {
             tell.accept(null);
         } else {
-            store.archiver.lookPast(from, log, tell);
+            store.archiver.access.lookPast(from, log, tell);
         }
     }
 
@@ -130,7 +130,7 @@ final class CopyServer {
             return;
         }
         // If the storage is away on both, the other would take an empty folder for it, and fill that from this log.
-        store.archiver.isThere(there -> {
+        store.archiver.access.isThere(there -> {
             if (there && log.equals(store.log())) {
                 store.read(from, limit, ArchiveReader.READ_BYTES, into, done);
             } else {

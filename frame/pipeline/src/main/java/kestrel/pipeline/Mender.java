@@ -132,7 +132,7 @@ final class Mender {
         if (store.archiver == null) {
             skip.accept(true);
         } else {
-            store.archiver.rescue(log, peerStart, skip);
+            store.archiver.access.rescue(log, store.archiver.unneededBefore(), peerStart, skip);
         }
     }
 
@@ -151,7 +151,7 @@ final class Mender {
             if (found || store.archiver == null || isNew) {
                 use.accept(found);
             } else {
-                store.archiver.readAt(at, log, block, use);
+                store.archiver.access.readAt(at, log, block, use);
             }
         });
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import kestrel.log.Cursor;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
@@ -39,6 +40,11 @@ public final class Rebuilds {
     /** For the tool: whether an answer to {@link MessageType#READ_ARCHIVED} has what it asked for. */
     public static boolean hasEntries(Decoder answer) {
         return answer.hasRemaining() && answer.u8() == CopyServer.BLOCK;
+    }
+
+    /** For a tool: where the log starts, if an answer to {@link MessageType#READ_BLOCK} says that it has been trimmed. */
+    public static @Nullable Cursor trimmedTo(Decoder answer) {
+        return answer.hasRemaining() && answer.u8() == CopyServer.TRIMMED ? Cursor.read(answer) : null;
     }
 
     /** For the tool: gives a twin that asks the snapshot which it was offered. */

@@ -463,6 +463,14 @@ public final class Store<M extends StateMachine> {
         return archiver != null && service.equals(ServiceNames.SETTLEMENT);
     }
 
+    /**
+     * Whether no other copy has what this one's archive lacks: all before its start, and the entries at these positions. If not, a search
+     * must not pass over them.
+     */
+    public boolean confirmsLack(List<Long> holes) {
+        return archiver == null || (log != null && archiver.confirmsLack(log, holes));
+    }
+
     /** Whether that lane is being rebuilt from the archive. */
     public boolean isArchivedFor(int lane) {
         return archiver != null && host.rebuilds.servesArchive(lane);
@@ -517,7 +525,7 @@ public final class Store<M extends StateMachine> {
         Log current = Objects.requireNonNull(log);
         long end = Math.min(limit, current.stored());
         if (archiver != null && cursor.position() < current.start()) {
-            archiver.read(cursor, end, wantedBytes, into, done);
+            archiver.access.read(cursor, end, wantedBytes, into, done);
             return;
         }
         host.readWorker.submit(() -> current.segments().readAfter(cursor, end, wantedBytes, into), found -> {

@@ -2,8 +2,10 @@ package kestrel.audit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
+import kestrel.runtime.Futures;
 import kestrel.runtime.LoopThread;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +144,24 @@ public final class History implements AutoCloseable {
 
         public void readShard(int shard, Search search, Consumer<Page> pages) {
             read(shard, search, pages);
+        }
+
+        /** One page of each shard. The last twin is the one that clients are the least likely to wait for. */
+        public Map<Integer, Page> shardPages(Map<Integer, Search> searches) {
+            Map<Integer, CompletableFuture<Page>> asked = new TreeMap<>();
+            searches.forEach((shard, search) -> asked.put(
+                    shard,
+                    CompletableFuture.supplyAsync(
+                            () -> page(
+                                    wiring.service(shard), wiring.twins(shard).reversed(), search),
+                            Thread::startVirtualThread)));
+            Map<Integer, Page> pages = new TreeMap<>();
+            asked.forEach((shard, page) -> pages.put(shard, Futures.join(page)));
+            return pages;
+        }
+
+        long stamp() {
+            return stamp;
         }
 
         Wiring wiring() {

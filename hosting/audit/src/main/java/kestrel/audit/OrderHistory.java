@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.history.Page;
 import kestrel.history.RequestSearch;
 import kestrel.history.Search;
@@ -26,6 +27,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -35,8 +37,8 @@ import kestrel.runtime.Futures;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the ledger, the shards' logs and the funds logs hold about one order. A shard's log has its requests and their results, but
- * only for a while. The archived funds log has the requests, from which a replay makes the results again.
+ * What the ledger, the shards' logs and the funds logs hold about one order. A shard's archived log has its requests and their results.
+ * Where that has a gap, the funds log has the requests, from which a replay makes the results again.
  */
 public final class OrderHistory {
     /** Hears the history in order. What it is given is valid only during the call. */
@@ -72,6 +74,11 @@ public final class OrderHistory {
 
     private record EntryId(long stamp, int lane) {}
 
+    /** How far back to look for what a shard has put off, and how far before an order is denied. */
+    private static final long PUT_OFF_MICROS = 5_000_000;
+
+    private static final long LONGEST_PUT_OFF_MICROS = 60_000_000;
+
     private final long account;
     private final long order;
     private final @Nullable Pair pair;
@@ -80,6 +87,9 @@ public final class OrderHistory {
 
     private final Set<TradeId> reversed = new HashSet<>();
     private final Set<RequestId> inShardLogs = new HashSet<>();
+    /** By shard, the first stamp after all that its log lacks. */
+    private final Map<Integer, Long> gapEnds = new TreeMap<>();
+
     private final Search search;
     private long unknownBefore;
     private boolean hasRows;
@@ -111,24 +121,51 @@ public final class OrderHistory {
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var searches = shards.stream()
-                    .map(shard -> CompletableFuture.supplyAsync(() -> results(now, shard, search), threads))
+                    .map(shard ->
+                            CompletableFuture.supplyAsync(() -> results(now, shard, period.apply(search)), threads))
                     .toList();
             if (!history.trades.isEmpty()) {
                 now.readLedger(Search.of(Search.Topic.OPERATIONS, 0, 0), history::addLedgerPage);
             }
-            searches.forEach(found -> history.pieces.addAll(Futures.join(found)));
+            searches.forEach(found -> Futures.join(found).forEach(history::addResults));
         }
         history.addOldRequests(now, period.apply(search));
+        history.addWaitingRequests(now, period.apply(search));
         history.pieces.sort(
                 Comparator.comparingLong((Piece piece) -> piece.entry.stamp()).thenComparing(Piece::source));
         return history;
     }
 
-    private void addOldRequests(History.Moment now, Search wanted) {
-        pieces.stream().filter(piece -> piece.source == Source.SHARD).forEach(this::noteResults);
-        // Only a search shows an id that was used before, or a request that came after the order's end.
+    private void addResults(Piece piece) {
+        if (RequestSearch.isGap(piece.entry)) {
+            gapEnds.put(piece.lane, piece.entry.stamp());
+        } else {
+            pieces.add(piece);
+            noteResults(piece);
+        }
+    }
 
-        ArchivedRequests archived = ArchivedRequests.find(now, wanted);
+    /** Whatever a shard has put off, or keeps while it is set aside, is so far only in the funds log. */
+    private void addWaitingRequests(History.Moment now, Search wanted) {
+        long from = IntStream.range(0, now.listing().shards())
+                .mapToLong(now.wiring().venue().placement()::asideFrom)
+                .filter(stamp -> stamp > 0)
+                .min()
+                .orElse(Stamp.at(Stamp.micros(now.stamp()) - (hasRows ? PUT_OFF_MICROS : LONGEST_PUT_OFF_MICROS)));
+        Search latest = wanted.between(Math.max(Math.max(from, gapsEnd()), wanted.fromStamp()), wanted.toStamp());
+        for (Page.Found slice : ArchivedRequests.find(now, latest).slices()) {
+            pieces.add(new Piece(slice, 0, Source.FUNDS));
+            forEachOldRequest(slice, _ -> hasRows = true);
+        }
+    }
+
+    private long gapsEnd() {
+        return gapEnds.values().stream().max(Long::compare).orElse(0L);
+    }
+
+    private void addOldRequests(History.Moment now, Search wanted) {
+        ArchivedRequests archived =
+                ArchivedRequests.find(now, wanted.between(wanted.fromStamp(), Math.min(wanted.toStamp(), gapsEnd())));
         unknownBefore = archived.unknownBefore();
         Map<Integer, Map<RequestId, Long>> stampsByShard = new TreeMap<>();
         for (Page.Found slice : archived.slices()) {
@@ -144,8 +181,13 @@ public final class OrderHistory {
         stampsByShard.forEach((shard, stamps) -> stamps.forEach((request, stamp) -> {
             // Each use of the id has a replay of its own, since weeks may lie between them.
             try {
-                if (!inShardLogs.contains(request)) {
-                    replay(new ShardReplay(now, shard, stamp, wanted.toStamp()), shard, request);
+                if (!inShardLogs.contains(request)
+                        || (request.action == Action.NEW && stamp < gapEnds.getOrDefault(shard, 0L))) {
+                    replay(
+                            new ShardReplay(
+                                    now, shard, stamp, Math.min(wanted.toStamp(), gapEnds.getOrDefault(shard, 0L))),
+                            shard,
+                            request);
                 }
                 lacksResults |= !inShardLogs.contains(request);
             } catch (ShardReplay.Missing _) {

@@ -216,6 +216,6 @@ final class Twins implements Agent {
                     Defect defect = quirks.defect();
                     return defect != null && defect.shard() == index ? defect.infect(machine) : machine;
                 },
-                wiring.isSettlement(index) ? archive : null);
+                wiring.isSettlement(index) ? archive : index < shards ? archive.beside(wiring.service(index)) : null);
     }
 }

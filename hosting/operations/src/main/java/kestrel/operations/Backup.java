@@ -35,7 +35,9 @@ import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
+import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -43,6 +45,7 @@ import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.runtime.FolderDisk;
@@ -192,7 +195,9 @@ public final class Backup {
                     needed.add(cursors.cursor(lane));
                 }
             }
-            copyDerived(wiring.service(lane), earliest(needed));
+            copyDerived(
+                    wiring.service(lane),
+                    lane < wiring.shards() ? unarchived(wiring.service(lane), earliest(needed)) : earliest(needed));
         }
         copyDerived(ServiceNames.SETTLEMENT, ledgerStart());
         requireSamePartitions(site.survey().wiring());
@@ -210,6 +215,25 @@ public final class Backup {
         BackupCheck.requireFit(root, manifest);
         manifest.write(root);
         return manifest;
+    }
+
+    /** Goes back to the start of a shard's log unless the archive is seen to reach the cursor, so that the record of orders gets no hole. */
+    private Cursor unarchived(String shard, Cursor needed) {
+        Segments archived = archive == null ? null : new Segments(new Folder(archive, shard, root.clusterId()));
+        if (archived != null && archived.fileEnd(Long.MAX_VALUE) >= needed.position()) {
+            return needed;
+        }
+        Survey.Copy twin = furthest(site.survey(), shard);
+        Cursor start = twin.status().start() == 0
+                ? Cursor.START
+                : site.remote
+                        .call(
+                                twin.process(),
+                                MessageType.READ_BLOCK,
+                                new Encoder().text(shard).varint(0),
+                                Rebuilds::trimmedTo)
+                        .orElse(needed);
+        return earliest(List.of(start, needed));
     }
 
     /** The start of the last segment that the archive, or what has been reused, has before the snapshot. */

@@ -23,7 +23,7 @@ import kestrel.platform.Disk;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Stamp;
 
-/** What the old archives hold from before a backup's logs: the ledger, the requests, and the checkpoints from which their results are made. */
+/** What the old archives hold from before a backup's logs: the ledger, and the record of orders with its checkpoints. */
 final class EarlierRecord {
     private static final int READ_BYTES = 1 << 20;
 
@@ -87,7 +87,10 @@ final class EarlierRecord {
     private HeirDisk over(Disk own) {
         Map<String, Long> limits = new LinkedHashMap<>();
         logs().forEach((folder, start) -> limits.put(folder, start.position()));
-        logs().forEach((folder, start) -> limits.put(folder + "-index", start.position()));
+        // The index of a segment that is cut also covers what was undone.
+        long segmentBytes = saved.tuning().get(Setting.SEGMENT_BYTES);
+        logs().forEach((folder, start) ->
+                limits.put(folder + "-index", start.position() / segmentBytes * segmentBytes));
         for (int shard = 0; shard < saved.shards(); shard++) {
             limits.put(Checkpoints.FOLDER + "/" + ServiceNames.shard(shard), Stamp.micros(manifest.wholeStamp()));
         }
@@ -100,7 +103,9 @@ final class EarlierRecord {
         if (manifest.isInArchive()) {
             starts.put(ArchivePlace.LEDGER, manifest.parts().getLast().start());
         }
-        manifest.fundsParts().forEach(part -> starts.put(part.service(), part.start()));
+        manifest.parts().stream()
+                .filter(part -> ServiceNames.isFunds(part.service()) || ServiceNames.isShard(part.service()))
+                .forEach(part -> starts.put(part.service(), part.start()));
         return starts;
     }
 

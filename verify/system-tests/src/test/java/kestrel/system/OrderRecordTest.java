@@ -51,6 +51,7 @@ class OrderRecordTest {
 
             cluster.succeed("down");
             deleteFunds(cluster, logged);
+            deleteShardLogs(cluster);
             cluster.succeed("up");
             Invocation traded = history(cluster, 900003);
             assertThat(traded.output()).contains(",terms,", ",fill,");
@@ -76,6 +77,7 @@ class OrderRecordTest {
             String whenNew = history(cluster, 900001).output();
 
             tradeUntilTrimmed(cluster);
+            deleteShardLogs(cluster);
             assertThat(history(cluster, 900001).output()).isEqualTo(whenNew).contains(",done,cancelled,");
 
             ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("checkpoints"));
@@ -107,6 +109,9 @@ class OrderRecordTest {
             assertThat(history(restored, 900001).output()).isEqualTo(whenNew).contains(",done,cancelled,");
             assertThat(history(restored, 900003).err()).contains("has no order 900003");
             restored.succeed("audit");
+            assertThat(restored.succeed("orders", "--closed", "--account=1"))
+                    .contains("\n1,900001,BTC-USD,buy,1,1,0,cancelled,")
+                    .doesNotContain(",900003,");
         }
     }
 
@@ -142,6 +147,15 @@ class OrderRecordTest {
             boolean haveGrown = copies.stream()
                     .allMatch(copy -> cluster.logOf(copy.process, copy.service).end() > copy.end + 3 * 4096);
             cluster.trade(haveGrown ? 10 : 500);
+        }
+    }
+
+    /** What they held must then be made again from the funds log. */
+    private static void deleteShardLogs(TestCluster cluster) throws IOException {
+        for (String shard : List.of("shard-0", "shard-1")) {
+            Files.move(
+                    cluster.folder.archiveDir().resolve(shard),
+                    cluster.folder.path().resolve(shard));
         }
     }
 

@@ -84,6 +84,29 @@ public sealed interface AccountCall extends Call {
     }
 
     /**
+     * The account's closed orders, the last to end first. Answered by {@link AccountReply.ClosedOrders}.
+     *
+     * @param pair or {@link kestrel.protocol.Request#ALL_PAIRS}
+     */
+    record ReadClosedOrders(long callId, long account, int pair, int limit, FillsMark from) implements AccountCall {
+        static final int TYPE = 24;
+
+        @Override
+        public void write(Encoder out) {
+            from.write(out.u8(TYPE).varint(callId).varint(account).signed(pair).varint(limit));
+        }
+
+        static ReadClosedOrders read(Decoder in) {
+            return new ReadClosedOrders(
+                    in.varint(),
+                    in.varint(),
+                    Math.clamp(in.signed(), Integer.MIN_VALUE, Integer.MAX_VALUE),
+                    Math.clamp(in.count(), 1, ReadFills.MAX_ROWS),
+                    FillsMark.read(in));
+        }
+    }
+
+    /**
      * Starts, renews or stops a timer that cancels all the account's orders. Each start, stop and firing gives the timer its next
      * generation, and a call acts only on the generation that it names. So a late or repeated call undoes nothing and hides
      * nothing. Answered by {@link AccountReply.TimerState}.

@@ -2,6 +2,7 @@ package kestrel.protocol.funds;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.client.ReportCursor;
@@ -58,8 +59,26 @@ public sealed interface AccountReply extends Reply {
         }
     }
 
-    /** Funds keeps no fills. It checks the call and says this to the gateway, which answers from the ledger up to the stamp. */
-    record FillsAllowed(AccountCall.ReadFills call, long throughStamp) implements AccountReply {
+    /** @param next where older ones go on, or null if there are none. A page may be short without being the last */
+    record ClosedOrders(
+            long callId, List<ClosedOrder> rows, @Nullable FillsMark next) implements AccountReply {
+        static final int TYPE = 24;
+
+        static ClosedOrders read(Decoder in) {
+            return new ClosedOrders(in.varint(), in.list(ClosedOrder::read), in.flag() ? FillsMark.read(in) : null);
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).list(rows, ClosedOrder::write).flag(next != null);
+            if (next != null) {
+                next.write(out);
+            }
+        }
+    }
+
+    /** Funds keeps no fills or closed orders. It checks the call and says this to the gateway, which searches the logs up to the stamp. */
+    record FillsAllowed(AccountCall call, long throughStamp) implements AccountReply {
         static final int TYPE = 60;
 
         public static boolean isNext(Decoder in) {
@@ -68,8 +87,7 @@ public sealed interface AccountReply extends Reply {
 
         static FillsAllowed read(Decoder in) {
             long throughStamp = in.varint();
-            in.skip(1);
-            return new FillsAllowed(AccountCall.ReadFills.read(in), throughStamp);
+            return new FillsAllowed((AccountCall) Call.read(in), throughStamp);
         }
 
         @Override

@@ -54,6 +54,7 @@ public sealed interface Call
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             case AccountCall.ReadFate.TYPE -> AccountCall.ReadFate.read(in);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
+            case AccountCall.ReadClosedOrders.TYPE -> AccountCall.ReadClosedOrders.read(in);
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.Timer.TYPE -> AccountCall.Timer.read(in);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());

@@ -4,7 +4,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
- * Where a list of fills goes on, towards older ones.
+ * Where a list of fills or closed orders goes on, towards older ones.
  *
  * @param skipped how many of those with this stamp have been given
  */

@@ -52,6 +52,7 @@ public sealed interface Reply
             case AccountReply.OrdersPart.TYPE ->
                 new AccountReply.OrdersPart(
                         in.varint(), in.count(), in.count(), ReportCursor.read(in), in.list(OpenOrder::read));
+            case AccountReply.ClosedOrders.TYPE -> AccountReply.ClosedOrders.read(in);
             case AccountReply.Fills.TYPE -> AccountReply.Fills.read(in);
             case AccountReply.FillsAllowed.TYPE -> AccountReply.FillsAllowed.read(in);
             case AccountReply.TimerState.TYPE -> AccountReply.TimerState.read(in);

@@ -68,14 +68,17 @@ public final class AccountCalls {
                         barriers.current().waitToRead(read.account(), read.pair()),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
-            case AccountCall.ReadFills read -> {
-                throttle.chargeRows(Throttle.Kind.CALL, read.limit());
-                reads.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> {
-                    context.requestWatermark();
-                    return new AccountReply.FillsAllowed(read, context.stampFloor());
-                });
-            }
+            case AccountCall.ReadFills read -> allowSearch(caller, throttle, call, read.limit());
+            case AccountCall.ReadClosedOrders read -> allowSearch(caller, throttle, call, read.limit());
         }
+    }
+
+    private void allowSearch(Caller caller, Throttle throttle, AccountCall call, int rows) {
+        throttle.chargeRows(Throttle.Kind.CALL, rows);
+        reads.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> {
+            context.requestWatermark();
+            return new AccountReply.FillsAllowed(call, context.stampFloor());
+        });
     }
 
     private @Nullable Reason obstacle(Envelope sender, Throttle throttle, AccountCall call) {

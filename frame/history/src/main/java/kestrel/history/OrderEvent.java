@@ -1,0 +1,46 @@
+package kestrel.history;
+
+import kestrel.protocol.Detail;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import org.jspecify.annotations.Nullable;
+
+/** A request that a shard has taken, or what became of one order. Only the fields that go with its kind are set. */
+public final class OrderEvent {
+    public enum Kind {
+        ACCEPTED,
+        RESTING,
+        FILL,
+        DONE
+    }
+
+    public final Kind kind;
+    public final long account;
+    public final long clientOrderId;
+    public long timeMicros;
+    public int pair;
+    public long pairSeq;
+    public @Nullable Side side;
+    public @Nullable Request request;
+    /** Of what rests, or of the fill. */
+    public long price;
+
+    public long quantity;
+    public long tradeSeq;
+    public boolean maker;
+    public long fee;
+    public @Nullable Outcome outcome;
+    public @Nullable Detail detail;
+    /** False if it is about a request that is no order, such as a cancel. */
+    public boolean isOfOrder = true;
+    /** The order after the event, where the log says. */
+    public @Nullable OrderState order;
+
+    OrderEvent(Kind kind, long account, long clientOrderId) {
+        this.kind = kind;
+        this.account = account;
+        this.clientOrderId = clientOrderId;
+    }
+}

@@ -1,0 +1,148 @@
+package kestrel.history;
+
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.stream.IntStream;
+import kestrel.log.Entry;
+import kestrel.log.Folder;
+import kestrel.platform.DiskFile;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+
+/**
+ * For each segment of a shard's log, a Bloom filter of the accounts and orders that it has events of. A file is a row of blocks: the
+ * first says where its segment ends and how many follow, and a key sets seven bits in one of the others. Each block ends with a check,
+ * so a look-up reads two. A file that is missing or damaged only makes a search read the segment. Every call blocks.
+ */
+record OrderIndex(Folder folder, long segmentBytes) {
+    /** In place of an id, since none is negative. */
+    static final long ANY_ORDER = -1;
+
+    private static final String SUFFIX = ".index";
+    private static final long FORMAT_VERSION = 1;
+    private static final int WORDS = 7;
+    private static final int BLOCK_BYTES = (WORDS + 1) * Long.BYTES;
+    /** That is about 17 requests, and one segment in a few thousand is then read in vain. */
+    private static final int LOG_BYTES_PER_BLOCK = 512;
+
+    private static final int BITS_OF_SHIFT = 6;
+
+    /** Where the segment that starts at a position ends, if it surely has none of those keys, and otherwise that position. */
+    long skip(long position, long[] accounts, long[] orders) {
+        String path = folder.numbered(position, SUFFIX);
+        byte[] block = new byte[BLOCK_BYTES];
+        try (DiskFile file = folder.disk().open(path)) {
+            read(file, position, 0, block);
+            long end = Bytes.getLong(block, 0);
+            long blocks = Bytes.getLong(block, Long.BYTES);
+            for (long account : accounts) {
+                for (long order : orders) {
+                    long hash = hash(position, account, order);
+                    read(file, position, blockOf(hash, blocks), block);
+                    if (IntStream.range(0, WORDS)
+                            .allMatch(word -> (Bytes.getLong(block, word * Long.BYTES) & bit(hash, word)) != 0)) {
+                        return position;
+                    }
+                }
+            }
+            return end;
+        } catch (MalformedException _) {
+            folder.disk().delete(path);
+            return position;
+        } catch (UncheckedIOException _) {
+            return position;
+        }
+    }
+
+    /** Drops the files of what has expired, and returns the starts of the sealed segments that have none, the latest first. */
+    List<Long> unindexed(LogFiles log) {
+        NavigableSet<Long> starts = log.stretches(segmentBytes);
+        long first = starts.isEmpty() ? 0 : starts.first();
+        for (long indexed : folder.numbers(SUFFIX)) {
+            starts.remove(indexed);
+            if (indexed < first) {
+                folder.disk().delete(folder.numbered(indexed, SUFFIX));
+            }
+        }
+        return List.copyOf(
+                starts.headSet(log.end() / segmentBytes * segmentBytes, false).reversed());
+    }
+
+    /** Indexes a segment unless the twin has, as far as it can be read. It fills {@code out}, since garbage would pause the shards. */
+    void write(LogFiles log, long start, String process, Encoder out) {
+        if (folder.disk().exists(folder.numbered(start, SUFFIX))) {
+            return;
+        }
+        int blocks = (int) Math.max(1, segmentBytes / LOG_BYTES_PER_BLOCK);
+        out.clear().reserve((blocks + 1) * BLOCK_BYTES);
+        byte[] bytes = out.array();
+        Arrays.fill(bytes, 0, out.size(), (byte) 0);
+        OrderEvents events = new OrderEvents();
+        OrderEvents.Filter note = (account, order) -> {
+            add(hash(start, account, order), blocks, bytes);
+            add(hash(start, account, ANY_ORDER), blocks, bytes);
+            return false;
+        };
+        long end = start;
+        try {
+            while (end / segmentBytes == start / segmentBytes) {
+                Entry entry = log.at(end, LogFiles.BULK_BYTES);
+                events.of(entry.stamp(), entry.payload(), note);
+                end = entry.end();
+            }
+        } catch (LogFiles.Unreadable _) {
+            // A search reads on from there.
+        }
+        if (end > start) {
+            Bytes.putLong(bytes, 0, end);
+            Bytes.putLong(bytes, Long.BYTES, blocks);
+            store(start, out, folder.file(process + ".partial"));
+        }
+    }
+
+    /** With no sync, which a log's could wait behind. What a crash leaves fails its checks. */
+    private void store(long start, Encoder out, String partial) {
+        for (int at = 0; at < out.size(); at += BLOCK_BYTES) {
+            Bytes.putLong(out.array(), at + WORDS * Long.BYTES, check(start, at / BLOCK_BYTES, out.array(), at));
+        }
+        try (DiskFile file = folder.disk().create(partial)) {
+            file.write(0, out.array(), 0, out.size());
+        }
+        folder.disk().rename(partial, folder.numbered(start, SUFFIX));
+    }
+
+    private void read(DiskFile file, long start, long number, byte[] block) {
+        if (file.read(number * BLOCK_BYTES, block, 0, BLOCK_BYTES) < BLOCK_BYTES
+                || Bytes.getLong(block, WORDS * Long.BYTES) != check(start, number, block, 0)) {
+            throw new MalformedException("an index file is damaged");
+        }
+    }
+
+    private long check(long start, long number, byte[] bytes, int at) {
+        return hash(start, folder.clusterId() + FORMAT_VERSION, number) + Bytes.crc32c(bytes, at, WORDS * Long.BYTES);
+    }
+
+    private static void add(long hash, int blocks, byte[] bytes) {
+        int at = (int) blockOf(hash, blocks) * BLOCK_BYTES;
+        for (int word = 0; word < WORDS; word++, at += Long.BYTES) {
+            Bytes.putLong(bytes, at, Bytes.getLong(bytes, at) | bit(hash, word));
+        }
+    }
+
+    /** It differs between segments, so that no key is mistaken in all of them. */
+    private static long hash(long start, long account, long order) {
+        return Stretch.mix(Stretch.mix(account * 0x9E37_79B9_7F4A_7C15L + start) + order);
+    }
+
+    private static long blockOf(long hash, long blocks) {
+        return 1 + Math.unsignedMultiplyHigh(Stretch.mix(hash), blocks);
+    }
+
+    /** From the hash's high end, which is the better mixed. */
+    private static long bit(long hash, int word) {
+        return 1L << (hash >>> (Long.SIZE - BITS_OF_SHIFT * (word + 1)));
+    }
+}

@@ -1,0 +1,95 @@
+package kestrel.history;
+
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import kestrel.log.Log;
+import kestrel.log.Segments;
+import kestrel.pipeline.Host;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.Source;
+import kestrel.platform.Worker;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the {@link OrderIndex} of each of a process's shards up to date, one segment at a time, on a worker. */
+final class OrderIndexer {
+    private static final long LOOK_NANOS = 5_000_000_000L;
+    private static final long RETRY_NANOS = 60_000_000_000L;
+
+    private final Host host;
+    private final Function<String, ShardRecord> records;
+    /** By service, how many segments its log had sealed when it was last indexed. */
+    private final Map<String, Long> sealed = new HashMap<>();
+    // Both belong to the worker.
+    private final LogFiles files = new LogFiles();
+    private final Encoder scratch = new Encoder(0);
+    private @Nullable Worker worker;
+    private long dueAt;
+    private int running;
+    private boolean failing;
+
+    OrderIndexer(Host host, Function<String, ShardRecord> records) {
+        this.host = host;
+        this.records = records;
+    }
+
+    void step(long nowNanos) {
+        if (nowNanos < dueAt || running > 0) {
+            return;
+        }
+        // Twins that share an archive take turns by chance.
+        dueAt = nowNanos + (failing ? RETRY_NANOS : host.platform().random().nextLong(LOOK_NANOS));
+        for (Source source : host.sources()) {
+            String service = source.store().service();
+            Log log = source.store().log();
+            if (log != null
+                    && ServiceNames.isShard(service)
+                    && source.isLive()
+                    && source.store().hasWholeLog()
+                    && host.tuning().recordMicros() > 0) {
+                long stored = log.stored();
+                long count = stored / log.options().segmentBytes();
+                if (count != sealed.getOrDefault(service, 0L)) {
+                    sealed.put(service, count);
+                    index(service, log.segments(), stored);
+                }
+            }
+        }
+    }
+
+    private void index(String service, Segments own, long stored) {
+        worker = worker != null ? worker : host.platform().newWorker("order-index");
+        ShardRecord record = records.apply(service);
+        running++;
+        worker.submit(() -> index(record, files.open(own, record.archive()::segments, stored)), problem -> {
+            running--;
+            if (!problem.isEmpty()) {
+                sealed.remove(service);
+                if (!failing) {
+                    host.platform()
+                            .note("cannot index " + service + ", so searches will be slow until that works: "
+                                    + problem);
+                }
+            }
+            failing = !problem.isEmpty();
+        });
+    }
+
+    private String index(ShardRecord record, LogFiles log) {
+        try {
+            if (!host.isArchiveThere()
+                    || !host.tuning().hasArchiveRoom(record.archive().freeBytes())) {
+                return "the archive is away or full";
+            }
+            for (long start : record.index().unindexed(log)) {
+                record.index().write(log, start, host.mesh().self(), scratch);
+            }
+            return "";
+        } catch (UncheckedIOException | MalformedException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+}

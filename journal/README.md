@@ -82,6 +82,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The checker](checker.md), [checking from outside](outside-check.md) | How are clients' records judged? |
 | [Judging quotes](judging-quotes.md) | How are ladders and the makers' protection checked? |
 | [Rolling upgrades](rolling-upgrades.md), [changing credentials](changing-credentials.md) | How is an upgrade tested before its release exists, and what else changes with no stop? |
+| [Backups in the archive](backups-in-the-archive.md) | How do a backup, a restore and a start stay short, and how is a lost shard rebuilt? |
+| [The record of orders](record-of-orders.md) | Are old results kept, or made again? |
 | [The model](model.md), [planted bugs](planted-bugs.md) | Do the checks catch what they should? |
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
 | [Bugs mended for 0.5.0 and 0.6.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |

@@ -83,7 +83,7 @@ public record Search(
     }
 
     public static Search eventsOf(Accounts accounts, int fullBytes) {
-        return new Search(Topic.EVENTS, 0, fullBytes, 0, Long.MAX_VALUE, accounts, 0);
+        return new Search(Topic.EVENTS, 0, fullBytes, 0, Long.MAX_VALUE, Long.MAX_VALUE, accounts, 0);
     }
 
     /**
@@ -93,7 +93,7 @@ public record Search(
      * @param pair or {@link Request#ALL_PAIRS}
      */
     public static Search closed(long account, int pair, int count, long newestStamp, long toStamp) {
-        return new Search(Topic.CLOSED, account, count, newestStamp, toStamp, Accounts.none(), pair + 1L);
+        return new Search(Topic.CLOSED, account, count, newestStamp, toStamp, toStamp, Accounts.none(), pair + 1L);
     }
 
     boolean hasManyAccounts() {

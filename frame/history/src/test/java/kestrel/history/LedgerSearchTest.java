@@ -221,7 +221,7 @@ class LedgerSearchTest {
         return selectedBy >= search.fromStamp()
                 && selectedBy < search.toStamp()
                 && switch (search.topic()) {
-                    case SLICES, CHECKPOINT -> false;
+                    case SLICES, CHECKPOINT, EVENTS, CLOSED -> false;
                     case ACCOUNT, STATEMENT ->
                         record.postings.stream().anyMatch(posting -> posting.account == search.owner());
                     case ORDER -> record.orders.contains(List.of(search.owner(), search.id()));
@@ -318,7 +318,7 @@ class LedgerSearchTest {
         return trade;
     }
 
-    private static final class AtOnce implements Worker {
+    static final class AtOnce implements Worker {
         @Override
         public <T> void submit(Supplier<T> task, Consumer<T> done) {
             done.accept(task.get());

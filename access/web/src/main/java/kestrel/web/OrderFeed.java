@@ -18,7 +18,9 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.Accounts;
 
@@ -120,6 +122,9 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
             }
             case DONE -> out.word("reason", Objects.requireNonNull(event.outcome));
         }
+        if (event.levelPrice > 0) {
+            out.amount("level_price", event.levelPrice, markets.tickSize(event.pair));
+        }
         if (event.detail != null) {
             out.word("detail", event.detail);
         }
@@ -140,6 +145,20 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         if (request.action == Action.REMOVE) {
             out.word("removal", request.removal);
         }
+        if (request.action == Action.QUOTE) {
+            writeLevels(request, Side.BUY, markets, out.name("bids"));
+            writeLevels(request, Side.SELL, markets, out.name("asks"));
+        }
         Reports.writeLabel(request.options.label(), out);
+    }
+
+    private static void writeLevels(Request quote, Side side, Markets markets, Json out) {
+        Ladder ladder = Ladder.of(quote);
+        out.array();
+        for (int level = 0; level < ladder.count(side); level++) {
+            out.array().amount(ladder.price(side, level), markets.tickSize(quote.pair));
+            out.amount(ladder.lots(side, level), markets.lotSize(quote.pair)).endArray();
+        }
+        out.endArray();
     }
 }

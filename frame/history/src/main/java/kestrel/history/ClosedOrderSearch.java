@@ -134,7 +134,7 @@ final class ClosedOrderSearch {
         if (!event.isOfOrder || !search.wants(event.pair)) {
             return;
         }
-        OrderEvent done = withoutTerms.remove(event.clientOrderId);
+        OrderEvent done = event.levelPrice > 0 ? null : withoutTerms.remove(event.clientOrderId);
         if (event.kind != OrderEvent.Kind.DONE) {
             if (done != null) {
                 done.order = event.order;

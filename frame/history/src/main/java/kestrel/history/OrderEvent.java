@@ -28,6 +28,9 @@ public final class OrderEvent {
     public long price;
 
     public long quantity;
+    /** Zero unless the order is a level of a quote, whose id it then bears. */
+    public long levelPrice;
+
     public long tradeSeq;
     public boolean maker;
     public long fee;

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.LevelList;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
@@ -43,6 +45,12 @@ public final class OrderEvents {
                     fill(result.trade.makerAccount, result.trade.makerOrder, true);
                 }
                 case DONE -> done();
+                case LADDER -> {
+                    levels(OrderEvent.Kind.DONE, result.ladder.ended);
+                    if (result.ladder.cause == LadderChange.Cause.QUOTE) {
+                        levels(OrderEvent.Kind.RESTING, result.ladder.standing);
+                    }
+                }
                 case PHASE, PROMPT -> {}
                 default -> throw new MalformedException("the record of orders has no events for " + kind);
             }
@@ -59,6 +67,7 @@ public final class OrderEvents {
                         case REQUEST -> accounts.test(result.request.account);
                         case TRADE -> accounts.test(result.request.account) || accounts.test(result.trade.makerAccount);
                         case RESTING, DONE -> accounts.test(result.account);
+                        case LADDER -> accounts.test(result.ladder.account);
                         default -> true;
                     };
             if (concerns) {
@@ -112,15 +121,14 @@ public final class OrderEvents {
         event.quantity = trade.quantity;
         event.tradeSeq = trade.tradeSeq;
         event.maker = maker;
+        if (maker ? trade.makerIsLevel : trade.takerIsLevel) {
+            event.levelPrice = maker ? trade.makerPrice() : taker.price;
+        }
         event.fee = maker ? trade.makerFee : trade.takerFee;
         event.order = maker ? result.states.maker : result.states.requester;
         if (trade.totals.areKnown()) {
             event.order = maker
-                    ? state(
-                            event.order,
-                            trade.inUncross ? trade.makerLimit : trade.price,
-                            trade.makerTotal,
-                            trade.totals.makerFilled)
+                    ? state(event.order, trade.makerPrice(), trade.makerTotal, trade.totals.makerFilled)
                     : state(event.order, taker.price, taker.quantity, trade.totals.takerFilled);
         }
     }
@@ -134,6 +142,29 @@ public final class OrderEvents {
             if (event.isOfOrder) {
                 event.side = result.side;
                 event.order = result.subject == Subject.MAKER ? result.states.maker : result.states.requester;
+            }
+            if (result.endsLevel()) {
+                boolean maker = result.subject == Subject.MAKER;
+                long total = maker ? result.trade.makerTotal : result.request.quantity;
+                event.levelPrice = maker ? result.trade.makerPrice() : result.request.price;
+                event.order = state(event.order, event.levelPrice, total, total);
+            }
+        }
+    }
+
+    private void levels(OrderEvent.Kind kind, LevelList level) {
+        LadderChange change = result.ladder;
+        for (level.rewind(); level.next(); ) {
+            if (filter.wants(change.account, level.quoteId)) {
+                OrderEvent event = add(kind, change.account, level.quoteId);
+                event.pair = change.pair;
+                event.pairSeq = change.pairSeq;
+                event.side = level.side;
+                event.levelPrice = level.price;
+                event.price = level.price;
+                event.quantity = level.open();
+                event.outcome = level.outcome;
+                event.order = level.state();
             }
         }
     }

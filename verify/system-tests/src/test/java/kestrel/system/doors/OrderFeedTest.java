@@ -23,6 +23,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Action;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Key;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -62,7 +63,9 @@ class OrderFeedTest {
         ann = venue.newAccount();
         bob = venue.newAccount();
         Random random = new Random(1);
-        try (BlockingClient client = BlockingClient.connect(
+        BlockingClient client = venue.operator();
+        // The sender would hear of each acceptance early, from funds.
+        try (BlockingClient watcher = BlockingClient.connect(
                 venue.folder().clientOptions(venue.folder().operator(), 0),
                 Duration.ofMinutes(1),
                 report -> told.add(report.copy()))) {
@@ -74,7 +77,7 @@ class OrderFeedTest {
             }
             client.send(new Request().massCancel(ann, 5000, Request.ALL_PAIRS), 0);
             client.drain();
-            client.sync();
+            watcher.sync();
         }
         // A mass cancel is in the record as its removals.
         told.removeIf(report -> report.clientOrderId == 5000 || report.reason != null);
@@ -128,6 +131,48 @@ class OrderFeedTest {
         assertThat(feed(all, "?since=" + since)).hasSize((int) whole.stream()
                 .filter(event -> event.required("time_us").asLong() >= since)
                 .count());
+    }
+
+    @Test
+    void eachLevelOfAQuoteIsAnOrderOfItsOwn() throws InterruptedException {
+        int pair = venue.newPair().id();
+        long maker = venue.newAccount();
+        long taker = venue.newAccount();
+        for (Request request : List.of(
+                new Request()
+                        .quote(
+                                maker,
+                                1,
+                                pair,
+                                Ladder.builder().bid(99, 2).bid(98, 3).build()),
+                new Request().limit(taker, 1, pair, Side.SELL, TimeInForce.IOC, 98, 3),
+                new Request().quote(maker, 2, pair, Ladder.builder().ask(105, 1).build()))) {
+            venue.operator().send(request, 0);
+            venue.operator().drain();
+        }
+
+        assertThat(venue.operator()
+                        .closedOrders(maker, pair, 10, FillsMark.NEWEST)
+                        .rows())
+                .map(order -> order.price() + " " + order.total() + " " + order.filled())
+                .containsExactly("98 3 1", "99 2 2");
+        assertThat(feed(all, "").stream()
+                        .filter(event -> event.path("account").asLong() == maker)
+                        .map(event -> event.required("event").asString() + " "
+                                + event.path("level_price")
+                                        .asString("" + event.path("bids").size())))
+                .containsExactly(
+                        "accepted 2",
+                        "resting 0.99",
+                        "resting 0.98",
+                        "done 0",
+                        "fill 0.99",
+                        "done 0.99",
+                        "fill 0.98",
+                        "accepted 0",
+                        "done 0.98",
+                        "resting 1.05",
+                        "done 0");
     }
 
     @Test

@@ -11,6 +11,9 @@ import kestrel.log.Entry;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an account's latest closed orders, going back through a shard's log. The end of a plain order does not repeat its terms, so the
@@ -20,7 +23,9 @@ final class ClosedOrderSearch {
     /** After so much, an order is listed without the terms that have not been found. */
     private static final long MAX_BYTES_FOR_TERMS = 512 << 20;
 
-    private record Closed(long stamp, OrderEvent done) {}
+    /** @param replace one that ended the order by moving it, as into a self-trade */
+    private record Closed(
+            long stamp, OrderEvent done, @Nullable Request replace) {}
 
     private final Search search;
     private final LogFiles log;
@@ -33,6 +38,7 @@ final class ClosedOrderSearch {
     /** Every order that closed from this stamp on has been found. */
     private long floor = Long.MAX_VALUE;
 
+    private @Nullable OrderEvent laterReplace;
     private boolean isFull;
     private long readBytes;
 
@@ -69,8 +75,8 @@ final class ClosedOrderSearch {
                             done.clientOrderId,
                             done.pair,
                             Objects.requireNonNull(done.side),
-                            order.price(),
-                            order.total(),
+                            closed.replace == null || order.total() == 0 ? order.price() : closed.replace.price,
+                            closed.replace == null || order.total() == 0 ? order.total() : closed.replace.quantity,
                             order.filled(),
                             Objects.requireNonNull(done.outcome),
                             order.label())
@@ -131,6 +137,9 @@ final class ClosedOrderSearch {
     }
 
     private void take(long stamp, OrderEvent event) {
+        if (event.kind == OrderEvent.Kind.DONE && event.request != null) {
+            laterReplace = event;
+        }
         if (!event.isOfOrder || !search.wants(event.pair)) {
             return;
         }
@@ -140,7 +149,11 @@ final class ClosedOrderSearch {
                 done.order = event.order;
             }
         } else if (!isFull) {
-            found.add(new Closed(stamp, event));
+            OrderEvent cause = laterReplace;
+            boolean isCause = cause != null && cause.pair == event.pair && cause.pairSeq == event.pairSeq;
+            Request replace = cause != null && isCause && event.outcome != Outcome.CANCELLED ? cause.request : null;
+            found.add(new Closed(
+                    stamp, event, replace != null && replace.target == event.clientOrderId ? replace : null));
             if (event.order == null) {
                 withoutTerms.put(event.clientOrderId, event);
             }

@@ -23,6 +23,7 @@ public final class OrderEvent {
     public int pair;
     public long pairSeq;
     public @Nullable Side side;
+    /** The one that is accepted, or a replace that has been applied. */
     public @Nullable Request request;
     /** Of what rests, or of the fill. */
     public long price;

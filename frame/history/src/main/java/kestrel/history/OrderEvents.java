@@ -10,6 +10,7 @@ import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Stamp;
@@ -139,6 +140,9 @@ public final class OrderEvents {
             event.isOfOrder = result.endsOrder();
             event.outcome = result.outcome;
             event.detail = result.detail;
+            if (result.outcome == Outcome.APPLIED && result.request.action == Action.REPLACE) {
+                event.request = new Request().copyFrom(result.request);
+            }
             if (event.isOfOrder) {
                 event.side = result.side;
                 event.order = result.subject == Subject.MAKER ? result.states.maker : result.states.requester;

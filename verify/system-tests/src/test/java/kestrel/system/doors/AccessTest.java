@@ -69,6 +69,8 @@ class AccessTest {
         ORDERS(Need.READ, "GET /v1/orders", "account=@"),
         BALANCES(Need.READ, "GET /v1/balances", "account=@"),
         FILLS(Need.READ, "GET /v1/fills", "account=@"),
+        CLOSED_ORDERS(Need.READ, "GET /v1/orders/closed", "account=@"),
+        ORDER_FEED(Need.ANY_KEY, "GET /v1/orders/feed", ""),
         HISTORY(Need.READ, "GET /v1/history", "account=@"),
         LEDGER(Need.ANY_KEY, "GET /v1/ledger", ""),
         POST_TRADE(Need.ANY_KEY, "GET /v1/post-trade", ""),

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -24,6 +24,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -53,6 +54,7 @@ class OrderFeedTest {
     private final WebClient all = venue.web(1, venue.folder().operator());
     private final Schemas schemas = new Schemas(all.get("/openapi.json").body());
     private final List<Report> told = new CopyOnWriteArrayList<>();
+    private final Map<Long, Request> sent = new HashMap<>();
     private List<Pair> pairs = List.of();
     private long ann;
     private long bob;
@@ -70,7 +72,8 @@ class OrderFeedTest {
                 Duration.ofMinutes(1),
                 report -> told.add(report.copy()))) {
             for (long id = 100; id < 3100; id++) {
-                client.send(request(id, random), 0);
+                sent.put(id, request(id, random));
+                client.send(new Request().copyFrom(Objects.requireNonNull(sent.get(id))), 0);
                 if (id % 50 == 0) {
                     client.drain();
                 }
@@ -252,38 +255,39 @@ class OrderFeedTest {
 
     private List<ClosedOrder> closedAsTold() {
         Map<Long, Request> terms = new HashMap<>();
-        Map<List<Long>, Request> causes = new HashMap<>();
         Map<Long, Long> filled = new HashMap<>();
-        List<ClosedOrder> closed = new ArrayList<>();
+        Map<Long, Report> ends = new LinkedHashMap<>();
         for (Report report : told.stream().filter(any -> any.account == ann).toList()) {
             long id = report.clientOrderId;
-            List<Long> step = List.of((long) report.pair, report.pairSeq);
-            if (report.event == Event.ACCEPTED) {
-                Request request = Objects.requireNonNull(report.request);
-                causes.put(step, request);
-                if (request.action == Action.NEW) {
-                    terms.put(id, request);
+            Request request = Objects.requireNonNull(sent.get(id));
+            if (report.event == Event.FILL) {
+                filled.merge(id, report.quantity, Long::sum);
+            } else if (report.event == Event.DONE && request.action == Action.NEW) {
+                ends.put(id, report);
+            } else if (report.outcome == Outcome.APPLIED && request.action == Action.REPLACE) {
+                // One that leaves nothing open only cancels.
+                Report end = ends.get(request.target);
+                if (end == null || end.outcome != Outcome.CANCELLED) {
+                    terms.put(request.target, request);
                 }
-            } else if (report.event != Event.DONE) {
-                Optional.ofNullable(causes.get(step))
-                        .filter(cause -> cause.order() == id)
-                        .ifPresent(cause -> terms.put(id, cause));
-                filled.merge(id, report.event == Event.FILL ? report.quantity : 0, Long::sum);
-            } else if (terms.containsKey(id)) {
-                Request last = terms.get(id);
-                closed.add(new ClosedOrder(
-                        report.timeMicros,
-                        id,
-                        report.pair,
-                        last.side,
-                        last.price,
-                        last.quantity,
-                        filled.getOrDefault(id, 0L),
-                        Objects.requireNonNull(report.outcome),
-                        ""));
             }
         }
-        return closed;
+        return ends.values().stream()
+                .map(end -> {
+                    Request last =
+                            Objects.requireNonNull(terms.getOrDefault(end.clientOrderId, sent.get(end.clientOrderId)));
+                    return new ClosedOrder(
+                            end.timeMicros,
+                            end.clientOrderId,
+                            end.pair,
+                            Objects.requireNonNull(end.side),
+                            last.price,
+                            last.quantity,
+                            filled.getOrDefault(end.clientOrderId, 0L),
+                            Objects.requireNonNull(end.outcome),
+                            "");
+                })
+                .toList();
     }
 
     private List<JsonNode> feed(WebClient web, String start) {

@@ -63,6 +63,7 @@ public final class InheritanceFile {
             Path noted = Path.of(folder.only("path").text("path"));
             // The old storage may be this venue's now.
             Stream.of(noted, HistoryFolders.of(storage, HistoryFolders.historyOf(noted)))
+                    .filter(path -> !path.equals(cluster.archiveDir()))
                     .forEach(path -> archives.put(path.toString(), FolderDisk.readOnlyCopies(path)));
         }
         for (TomlFile bucket : toml.has("bucket") ? toml.tables("bucket") : List.<TomlFile>of()) {

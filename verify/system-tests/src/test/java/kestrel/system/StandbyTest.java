@@ -196,7 +196,7 @@ class StandbyTest {
 
     private static String holdings(TestCluster site) {
         TestCluster.awaitSettled(site.folder.path());
-        return site.succeed("balances") + site.succeed("orders");
+        return site.succeed("balances") + site.succeed("orders") + site.succeed("orders", "--closed", "--account=1");
     }
 
     private Path money() throws IOException {

@@ -25,6 +25,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.operate.Remark;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -379,6 +380,7 @@ class AccessTest {
                             Op.KEY,
                             Op.HISTORY,
                             Op.LEDGER,
+                            Op.ORDER_FEED,
                             Op.POST_TRADE,
                             Op.DEPTH,
                             Op.TRADES,
@@ -434,6 +436,7 @@ class AccessTest {
                 case ORDERS -> client.openOrders(account, Request.ALL_PAIRS);
                 case BALANCES -> client.balances(account);
                 case FILLS -> client.fills(account, 1);
+                case CLOSED_ORDERS -> client.closedOrders(account, Request.ALL_PAIRS, 1, FillsMark.NEWEST);
                 case LISTING -> client.markets();
                 case SYNC -> client.sync();
                 case TRANSFER -> client.transfer(new TransferBatch("gift", List.of(new Row(account, 0, 1))), _ -> {});

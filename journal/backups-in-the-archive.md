@@ -49,3 +49,8 @@ The snapshot must be old enough, and not only recent: the shard has to make agai
 Funds proves that a snapshot is of this history before any twin is touched, by giving the entry after its cursor.
 
 In the `small` layout two machines share 14 shards, so the command also takes no number, and then rebuilds them side by side.
+
+`chaos lose-shard --rate 300000 --outage 10` ran three times at `0bfb2438`, on 32 cores from which the host took some time. From the loss until all 14 traded again took 10.8, 11.1 and 13.9 s, with no violation.
+Five seconds of that are the twins' wait before they call it a dead end. The backup was under a minute old; one of ten minutes has more to replay.
+
+The backup in those runs took 1.6 to 2.9 s. The p99 of results was 7, 21 and 25 ms meanwhile, against 10, 27 and 5 ms just after, so the host's noise hides what it costs.

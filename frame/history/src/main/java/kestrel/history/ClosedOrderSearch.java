@@ -52,6 +52,13 @@ final class ClosedOrderSearch {
     Page run() {
         NavigableSet<Long> starts = log.stretches(index.segmentBytes());
         long newest = search.fromStamp() >= search.toStamp() ? log.end() : log.seek(0, search.fromStamp());
+        // A file that cannot be read leads the seeking to stop early.
+        for (long later : starts.tailSet(newest, false)) {
+            if (startsTooLate(later)) {
+                break;
+            }
+            newest = later;
+        }
         for (long start : starts.headSet(newest, true).descendingSet()) {
             if (isFull && (withoutTerms.isEmpty() || readBytes > MAX_BYTES_FOR_TERMS)) {
                 return page();
@@ -62,6 +69,14 @@ final class ClosedOrderSearch {
             lacks.add(0, log);
         }
         return page();
+    }
+
+    private boolean startsTooLate(long start) {
+        try {
+            return log.at(start, LedgerSearch.PROBE_BYTES).stamp() > search.fromStamp();
+        } catch (LogFiles.Unreadable _) {
+            return false;
+        }
     }
 
     private Page page() {

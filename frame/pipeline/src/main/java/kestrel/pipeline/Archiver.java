@@ -85,7 +85,7 @@ final class Archiver {
         // One clock that is wrong must not expire anything.
         long nowMicros = Math.min(host.platform().wallMicros(), source == null ? 0 : Stamp.micros(source.watermark()));
         long expiredMicros = nowMicros - host.tuning().recordMicros();
-        return scope == null ? null : new ArchivePolicy(forGood, host.tuning(), scope, expiredMicros, sinceMicros);
+        return scope == null ? null : new ArchivePolicy(forGood, tuning, scope, expiredMicros, sinceMicros);
     }
 
     private void doubt() {

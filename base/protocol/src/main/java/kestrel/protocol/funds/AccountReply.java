@@ -59,7 +59,7 @@ public sealed interface AccountReply extends Reply {
         }
     }
 
-    /** @param next where older ones go on, or null if there are none. A page may be short without being the last */
+    /** A page, which may be short without being the last. Older ones go on from {@code next}, unless that is null. */
     record ClosedOrders(
             long callId, List<ClosedOrder> rows, @Nullable FillsMark next) implements AccountReply {
         static final int TYPE = 24;

@@ -38,7 +38,7 @@ final class LedgerPages {
                         page.fillsOf(account),
                         page.next() == Page.END
                                 ? ""
-                                : from.after(page).text(cluster.secret().get().origin())));
+                                : from.after(page).text(cluster.secret().get().signing())));
     }
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
@@ -51,20 +51,20 @@ final class LedgerPages {
                                 .flatMap(page ->
                                         page.next() == Page.END ? ledger.currentPage(search) : Optional.of(page)))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().origin()));
+                        key, page, from.after(page), cluster.secret().get().signing()));
     }
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
         return search(key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().origin()));
+                        key, page, from.after(page), cluster.secret().get().signing()));
     }
 
     /** A page of the feed of orders. */
     CompletableFuture<Calls.Body> orderEvents(Key key, Fields fields, Markets markets) {
         // So that a cursor of the ledger is not taken for one of these.
-        String secret = cluster.secret() + ":orders";
+        String secret = cluster.secret().get().signing() + ":orders";
         Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
         return search(
                 key, () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
@@ -75,7 +75,7 @@ final class LedgerPages {
                 fields,
                 field,
                 markets.listing().history(),
-                cluster.secret().get().origin());
+                cluster.secret().get().signing());
     }
 
     private <T> CompletableFuture<T> search(Key key, Supplier<Optional<T>> search) {

@@ -61,7 +61,7 @@ public final class SecretCommand {
             if (both.previous() == null) {
                 throw new CommandException("there is only one secret; run kestrel secret add first");
             }
-            Secrets newest = new Secrets(both.newest(), null, both.origin());
+            Secrets newest = new Secrets(both.newest(), null, both.origin(), both.signing());
             requireKnown(folder.spec().with(newest));
             file.write(newest);
             System.out.println("copy " + file.path() + " to every host; each then refuses the old secret");

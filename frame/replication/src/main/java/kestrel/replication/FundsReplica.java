@@ -86,7 +86,9 @@ public final class FundsReplica extends Replica {
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         sitePlanner = new SitePlanner(group, lease);
-        standby = site.standby() == null ? null : new StandbyMember(group, site, store, census, new StandbyFrame(this));
+        standby = site.standby() == null || partition > 0
+                ? null
+                : new StandbyMember(group, site, store, census, new StandbyFrame(this));
         serveSites(host.mesh());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {

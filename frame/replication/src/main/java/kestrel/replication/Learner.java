@@ -34,8 +34,13 @@ public final class Learner {
 
     /** The members are in the order of preference. */
     public Learner(Upstreams upstreams, String service, List<String> members, ReplicatedLog log) {
+        this(upstreams, service, members, log, PACE_NANOS);
+    }
+
+    /** Entries come, and are synced, at most once in {@code paceNanos}. */
+    public Learner(Upstreams upstreams, String service, List<String> members, ReplicatedLog log, long paceNanos) {
         this.log = log;
-        StreamSpec all = new StreamSpec(service, StreamSpec.WHOLE_WITH_ARCHIVE, PACE_NANOS, PACE_NANOS);
+        StreamSpec all = new StreamSpec(service, StreamSpec.WHOLE_WITH_ARCHIVE, paceNanos, paceNanos);
         source = upstreams.open(all, members, new Cursor(log.log.end(), log.log.endChain()));
     }
 

@@ -17,7 +17,8 @@ public record SecretFile(Path path) {
             if (newest.isEmpty() || "".equals(previous)) {
                 throw new CommandException("a secret is empty");
             }
-            return new Secrets(newest, previous, toml.has("origin") ? toml.text("origin") : newest);
+            String origin = toml.has("origin") ? toml.text("origin") : newest;
+            return new Secrets(newest, previous, origin, toml.has("signing") ? toml.text("signing") : origin);
         });
     }
 
@@ -34,7 +35,7 @@ public record SecretFile(Path path) {
     public void write(Secrets secrets) {
         String previous = secrets.previous() == null ? "" : "previous = \"" + secrets.previous() + "\"\n";
         String toml = "version = " + TomlFile.VERSION + "\nid = \"cluster\"\norigin = \"" + secrets.origin() + "\"\n"
-                + previous + "secret = \"" + secrets.newest() + "\"\n";
+                + "signing = \"" + secrets.signing() + "\"\n" + previous + "secret = \"" + secrets.newest() + "\"\n";
         try {
             DurableFiles.replace(path, toml, DurableFiles.PRIVATE);
         } catch (IOException e) {
@@ -48,6 +49,6 @@ public record SecretFile(Path path) {
         if (now.previous() != null) {
             throw new CommandException("the secret is being changed already; finish that with kestrel secret retire");
         }
-        write(new Secrets(Credential.generate("cluster").secret(), now.newest(), now.origin()));
+        write(new Secrets(Credential.generate("cluster").secret(), now.newest(), now.origin(), now.signing()));
     }
 }

@@ -95,6 +95,8 @@ public final class StandbyFolder {
                         .filter(process -> process.role() == Role.FUNDS)
                         .toList();
                 Secrets secrets = live.spec().secret().get();
+                Secrets own = SecretFile.of(standby).read();
+                SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
                 new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds).write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);

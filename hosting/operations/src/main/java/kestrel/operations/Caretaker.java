@@ -19,7 +19,6 @@ import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Disk;
-import kestrel.protocol.Sites;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,11 +120,8 @@ public final class Caretaker {
         if (now.isAfter(latest.plus(interval))) {
             try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));
                     Site site = new Site(cluster, STEP_TIMEOUT)) {
-                // A standby can take none until it is promoted.
-                if (site.survey().wiring().venue().sites().stage() != Sites.Stage.FOLLOWING) {
-                    notes.accept("has taken a backup, up to "
-                            + ArchivedBackups.take(site).time());
-                }
+                notes.accept("has taken a backup, up to "
+                        + ArchivedBackups.take(site).time());
                 backedUp = now;
             }
         }

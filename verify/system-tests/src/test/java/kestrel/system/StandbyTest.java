@@ -3,11 +3,17 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.platform.Address;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +41,9 @@ class StandbyTest {
                 assertThat(second.run("balances").err()).contains("only follows");
                 second.succeed("restart funds-0 settlement-0");
                 second.succeed("audit");
+                second.succeed("backup");
                 String before = holdings(first);
+                String cursor = feed(first, "").replaceAll("(?s).*\"cursor\":\"([^\"]*).*", "$1");
 
                 assertThat(second.succeed("standby promote")).contains("nothing was lost");
                 assertThat(holdings(second)).isEqualTo(before);
@@ -53,6 +61,7 @@ class StandbyTest {
                     back.succeed("down");
                     back.succeed("up");
                     assertThat(holdings(back)).isEqualTo(later);
+                    assertThat(feed(back, "?cursor=" + cursor)).contains("\"cursor\":");
                     back.succeed("audit");
                 }
             }
@@ -90,6 +99,7 @@ class StandbyTest {
                 second.succeed("venue open");
                 second.succeed("withdraw", "--batch=out", "--file=" + money());
                 assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);
+                second.succeed("partition add");
                 second.succeed("audit");
             }
         }
@@ -197,6 +207,18 @@ class StandbyTest {
     private static String holdings(TestCluster site) {
         TestCluster.awaitSettled(site.folder.path());
         return site.succeed("balances") + site.succeed("orders") + site.succeed("orders", "--closed", "--account=1");
+    }
+
+    private static String feed(TestCluster site, String query) throws IOException {
+        Address http = Objects.requireNonNull(
+                site.folder.member("gateway-0").endpoints().http());
+        URLConnection call =
+                URI.create(site.folder.url(http) + "/v1/ledger" + query).toURL().openConnection();
+        call.setRequestProperty(
+                "Authorization", "Bearer operator:" + site.folder.operator().secret());
+        try (InputStream answer = call.getInputStream()) {
+            return new String(answer.readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     private Path money() throws IOException {

@@ -19,6 +19,8 @@ import kestrel.replication.consensus.ReplicatedLog;
 /** A standby member's links to the live site's members, which take it for a tool. */
 final class FollowedSite implements Agent {
     private static final long REPORT_GAP_NANOS = 100_000_000;
+    /** Little beside the distance between two regions, and the live site's members then seldom turn aside for the standby. */
+    private static final long PACE_NANOS = 10_000_000;
 
     private final Group group;
     private final Mesh mesh;
@@ -61,7 +63,7 @@ final class FollowedSite implements Agent {
 
     Learner learn(ReplicatedLog log) {
         List<String> members = Upstreams.preferring(mesh.spec().members(group.partition), group.self);
-        return new Learner(upstreams, ServiceNames.funds(group.partition), members, log);
+        return new Learner(upstreams, ServiceNames.funds(group.partition), members, log, PACE_NANOS);
     }
 
     /** A commit that the live site made after this process started, or -1 until one is known. */

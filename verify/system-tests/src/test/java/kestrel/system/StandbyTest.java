@@ -100,6 +100,7 @@ class StandbyTest {
                 second.succeed("withdraw", "--batch=out", "--file=" + money());
                 assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);
                 second.succeed("partition add");
+                assertThat(second.folder.reload().spec().partitions()).isEqualTo(2);
                 second.succeed("audit");
             }
         }

@@ -120,10 +120,13 @@ final class OrderTable {
 
     /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        return TAPE_TIMES * tapeBytes() < Math.max(LEAST_ROOM_BYTES, tape.roomBytes()); }
+        return TAPE_TIMES * tapeBytes() < Math.max(LEAST_ROOM_BYTES, tape.roomBytes());
+    }
 
-/** About the most that a restatement takes. */
-long tapeBytes() { return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES; }
+    /** About the most that a restatement takes. */
+    long tapeBytes() {
+        return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
+    }
 
     /** The row of an order, or {@code NONE}. */
     int find(long account, long id) {
@@ -437,7 +440,9 @@ long tapeBytes() { return (long) rows.size() * ROW_BYTES + (long) labels.size() 
         long start = tape.end();
         int row = firstRow;
         for (; row < rows.slotLimit() && tape.end() - start < bytes; row++) {
-            if (rows.inUse(row)) { log(row); }
+            if (rows.inUse(row)) {
+                log(row);
+            }
         }
         return row < rows.slotLimit() ? row : NONE;
     }

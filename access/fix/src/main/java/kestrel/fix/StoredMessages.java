@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +52,9 @@ final class StoredMessages {
     private final Tape tape;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     /** Of a gradual restatement that is under way. */
-private @Nullable Mark unfinished;
+    private @Nullable Mark unfinished;
 
-private long messageBytes;
+    private long messageBytes;
     private long restatedBytes;
 
     StoredMessages(Tape tape) {
@@ -73,18 +74,27 @@ private long messageBytes;
     }
 
     void onRestatement(long position, long nextSeq) {
-        marks.add(new Mark(position, nextSeq, messageBytes)); unfinished = null; }
+        marks.add(new Mark(position, nextSeq, messageBytes));
+        unfinished = null;
+    }
 
-void onGradualRestatement(long position, long nextSeq) { unfinished = new Mark(position, nextSeq, messageBytes); }
+    void onGradualRestatement(long position, long nextSeq) {
+        unfinished = new Mark(position, nextSeq, messageBytes);
+    }
 
-void onRowsRestated(long bytes) { marks.add(requireNonNull(unfinished)); unfinished = null; restatedBytes = bytes; }
+    void onRowsRestated(long bytes) {
+        marks.add(requireNonNull(unfinished));
+        unfinished = null;
+        restatedBytes = bytes;
+    }
 
-/** Whether the tape has room to be restated gradually, and so many messages that moving them would not pay. */
-boolean mayRestateGradually(long tableBytes) {
-Mark last = marks.getLast();
-return !tape.isTight() && tape.length() + 5 * tableBytes < Math.min(tape.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
-&& (messageBytes - last.messageBytes) * SPARSE > tape.end() - last.position;
-}
+    /** Whether the tape has room to be restated gradually, and so many messages that moving them would not pay. */
+    boolean mayRestateGradually(long tableBytes) {
+        Mark last = marks.getLast();
+        return !tape.isTight()
+                && tape.length() + 5 * tableBytes < Math.min(tape.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
+                && (messageBytes - last.messageBytes) * SPARSE > tape.end() - last.position;
+    }
 
     /** Call it once the last restatement is whole. */
     void onRestated() {

@@ -177,9 +177,11 @@ final class Tape {
         return pieces.size() < MAX_PIECES_IN_FLIGHT;
     }
 
-    long unsealedBytes() { return end() - sealed; }
+    long unsealedBytes() {
+        return end() - sealed;
+    }
 
-boolean hasUnsealed() {
+    boolean hasUnsealed() {
         return sealed < end();
     }
 

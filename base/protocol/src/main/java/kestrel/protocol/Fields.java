@@ -42,23 +42,33 @@ public final class Fields {
     }
 
     /** Stands for a tag in a set. The highest stands for all that follow, too. */
-    static long bit(int tag) { return 1L << Math.min(tag, Long.SIZE - 1); }
+    static long bit(int tag) {
+        return 1L << Math.min(tag, Long.SIZE - 1);
+    }
 
     /** Whether its numbers all have tags from the one set, and its blobs from the other. */
-    boolean isWithin(long numbers, long blobs) { return (numberTags & ~numbers) == 0 && (blobTags & ~blobs) == 0; }
+    boolean isWithin(long numbers, long blobs) {
+        return (numberTags & ~numbers) == 0 && (blobTags & ~blobs) == 0;
+    }
 
     public boolean isEmpty() {
         return bytes.length == 0;
     }
 
     /** Zero if the field is absent. */
-    public long number(Field field) { if ((numberTags & bit(field.tag())) == 0) { return 0; }
+    public long number(Field field) {
+        if ((numberTags & bit(field.tag())) == 0) {
+            return 0;
+        }
         Cursor at = new Cursor();
         return at.find(field.tag(), false) ? at.value : 0;
     }
 
     /** Empty if the field is absent. */
-    public byte[] bytes(Field field) { if ((blobTags & bit(field.tag())) == 0) { return NONE.bytes; }
+    public byte[] bytes(Field field) {
+        if ((blobTags & bit(field.tag())) == 0) {
+            return NONE.bytes;
+        }
         Cursor at = new Cursor();
         return at.find(field.tag(), true) ? Arrays.copyOfRange(bytes, at.end - (int) at.value, at.end) : NONE.bytes;
     }
@@ -142,9 +152,12 @@ public final class Fields {
         }
         int start = in.skip(length);
         return length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length));
-}
+    }
 
-    private Fields put(int tag, Encoder entry) { if (isEmpty()) { return of(entry); }
+    private Fields put(int tag, Encoder entry) {
+        if (isEmpty()) {
+            return of(entry);
+        }
         int start = 0;
         int end = 0;
         for (Cursor at = new Cursor(); at.next() && at.tag <= tag; end = at.end) {
@@ -217,8 +230,11 @@ public final class Fields {
 
         /** Whether the field has just the bytes that this class would write for it. */
         boolean isShortest() {
-            return end - start == lengthOf(2L * tag + 1) + lengthOf(value) + (holdsBytes ? value : 0); }
+            return end - start == lengthOf(2L * tag + 1) + lengthOf(value) + (holdsBytes ? value : 0);
+        }
 
-private static int lengthOf(long varint) { return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(varint | 1), 7);}
+        private static int lengthOf(long varint) {
+            return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(varint | 1), 7);
+        }
     }
 }

@@ -1,8 +1,8 @@
 package kestrel.protocol;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a request may carry in its {@link Fields}. A constant here is all that it takes for a field to pass from a client through
@@ -57,11 +57,15 @@ public enum OrderField implements Field {
 
     private static final List<OrderField> ALL = List.of(values());
 
-// Sets of tags.
-private static final long BLOBS = setOf(field -> field.holdsBytes);
-private static final long OF_IDENTITY = setOf(field -> field.part == Part.IDENTITY);
-private static final long[] SENT_WITH = Stream.of(Action.values()).mapToLong(action -> setOf(field -> field.part != Part.DECISION && field.appliesTo(action))).toArray();
-private static final long[] ACTIVE_UNDER = Stream.of(Rulebook.values()).mapToLong(rules -> setOf(field -> rules.includes(field.since))).toArray();
+    // Sets of tags.
+    private static final long BLOBS = setOf(field -> field.holdsBytes);
+    private static final long OF_IDENTITY = setOf(field -> field.part == Part.IDENTITY);
+    private static final long[] SENT_WITH = Stream.of(Action.values())
+            .mapToLong(action -> setOf(field -> field.part != Part.DECISION && field.appliesTo(action)))
+            .toArray();
+    private static final long[] ACTIVE_UNDER = Stream.of(Rulebook.values())
+            .mapToLong(rules -> setOf(field -> rules.includes(field.since)))
+            .toArray();
 
     private final Part part;
     private final Rulebook since;
@@ -83,9 +87,17 @@ private static final long[] ACTIVE_UNDER = Stream.of(Rulebook.values()).mapToLon
     }
 
     /** Whether a client may send all of these fields, each in the form that it has. */
-    static boolean areSupported(Fields sent, Action action) { long allowed = SENT_WITH[action.ordinal()]; return sent.isWithin(allowed & ~BLOBS, allowed & BLOBS); }
+    static boolean areSupported(Fields sent, Action action) {
+        long allowed = SENT_WITH[action.ordinal()];
+        return sent.isWithin(allowed & ~BLOBS, allowed & BLOBS);
+    }
 
-    private static long setOf(Predicate<OrderField> wanted) { return ALL.stream().filter(wanted).mapToLong(field -> Fields.bit(field.tag())).sum(); }
+    private static long setOf(Predicate<OrderField> wanted) {
+        return ALL.stream()
+                .filter(wanted)
+                .mapToLong(field -> Fields.bit(field.tag()))
+                .sum();
+    }
 
     private boolean appliesTo(Action action) {
         return switch (this) {
@@ -102,7 +114,9 @@ private static final long[] ACTIVE_UNDER = Stream.of(Rulebook.values()).mapToLon
 
     /** For fields that are supported. */
     static Fields logged(Fields all) {
-        return all.isWithin(OF_IDENTITY, OF_IDENTITY) ? Fields.NONE : all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
+        return all.isWithin(OF_IDENTITY, OF_IDENTITY)
+                ? Fields.NONE
+                : all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
     }
 
     static Fields readLogged(Decoder in) {

@@ -1,7 +1,7 @@
 package kestrel.state;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
@@ -58,11 +58,15 @@ public final class OrderNotes {
 
     public void setLabel(int note, String label) {
         Arrays.fill(text, (byte) 0);
-for (int i = 0; i < label.length(); i++) { text[i] = (byte) label.charAt(i); }
-long[] words = notes.edit(note);
-int first = notes.offset(note);
-for (int field = LABEL; field < FIELDS; field++) { words[first + field] = Bytes.getLong(text, (field - LABEL) * Long.BYTES); }
-}
+        for (int i = 0; i < label.length(); i++) {
+            text[i] = (byte) label.charAt(i);
+        }
+        long[] words = notes.edit(note);
+        int first = notes.offset(note);
+        for (int field = LABEL; field < FIELDS; field++) {
+            words[first + field] = Bytes.getLong(text, (field - LABEL) * Long.BYTES);
+        }
+    }
 
     /** Returns the value of all the order's fills. */
     public long addFill(int note, long price, long lots) {
@@ -71,9 +75,11 @@ for (int field = LABEL; field < FIELDS; field++) { words[first + field] = Bytes.
         return value;
     }
 
-    public long filledValue(int note) { return notes.get(note, FILLED_VALUE); }
+    public long filledValue(int note) {
+        return notes.get(note, FILLED_VALUE);
+    }
 
-public long expiresAt(int note) {
+    public long expiresAt(int note) {
         return notes.get(note, EXPIRES_AT);
     }
 

@@ -1,9 +1,5 @@
 package kestrel.cli.machines;
 
-import kestrel.protocol.Action;
-import kestrel.protocol.OrderField;
-import kestrel.protocol.RequestOptions;
-import kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -14,10 +10,14 @@ import kestrel.bench.workload.Traffic;
 import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
 import kestrel.cli.input.ListingFiles;
+import kestrel.protocol.Action;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
@@ -30,7 +30,7 @@ import kestrel.protocol.funds.RequestRun;
 public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final Key KEY = new Key("operator", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
     private static final String API = System.getenv().getOrDefault("API", "binary");
-private static final int PAIRS = 400;
+    private static final int PAIRS = 400;
     private static final int SHARDS = 40;
     private static final int RATE = 300_000;
     private static final int SENDERS = 4;
@@ -114,15 +114,19 @@ private static final int PAIRS = 400;
     }
 
     /** A FIX session's stored messages are left out. */
-private static Request asSentThroughApi(Request request) {
-return switch (API) {
-case "binary" -> request;
-case "websocket" -> request.with(RequestOptions.NONE.withOnce());
-case "fix" -> request.with(RequestOptions.NONE.withOnce().withLabel(Long.toString(request.clientOrderId))).with(OrderField.ORIGIN, (1L << 31) + request.number).with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
-default -> throw new IllegalArgumentException("API must be binary, websocket or fix");
-}; }
+    private static Request asSentThroughApi(Request request) {
+        return switch (API) {
+            case "binary" -> request;
+            case "websocket" -> request.with(RequestOptions.NONE.withOnce());
+            case "fix" ->
+                request.with(RequestOptions.NONE.withOnce().withLabel(Long.toString(request.clientOrderId)))
+                        .with(OrderField.ORIGIN, (1L << 31) + request.number)
+                        .with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
+            default -> throw new IllegalArgumentException("API must be binary, websocket or fix");
+        };
+    }
 
-private void call(int connection, Call call) {
+    private void call(int connection, Call call) {
         Encoder message = Envelope.write(connection, KEY, new Encoder());
         call.write(message);
         chain.runBatch(List.of(message.toArray()), 0);

@@ -56,10 +56,12 @@ public final class Prefetch {
             onceAccounts[onceCount] = request.account;
             onceIds[onceCount++] = request.clientOrderId;
             receipts.addKey(request.account, request.clientOrderId);
-            if (request.action == Action.CANCEL) { orders.addKey(request.account, request.target); } else if (request.action == Action.NEW) {
-onceAccounts[onceCount] = -request.account;
-onceIds[onceCount++] = RepeatCheck.idOfMiss(request);
-receipts.addKey(-request.account, RepeatCheck.idOfMiss(request));
+            if (request.action == Action.CANCEL) {
+                orders.addKey(request.account, request.target);
+            } else if (request.action == Action.NEW) {
+                onceAccounts[onceCount] = -request.account;
+                onceIds[onceCount++] = RepeatCheck.idOfMiss(request);
+                receipts.addKey(-request.account, RepeatCheck.idOfMiss(request));
                 notes.addKey(request.account, request.clientOrderId);
             }
         }

@@ -28,7 +28,7 @@ final class RepeatCheck {
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
     /** So short that receipts are filed while they are still in the processor's cache, and no turn has many. */
-private static final long FILING_NANOS = 1_000_000;
+    private static final long FILING_NANOS = 1_000_000;
 
     /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
     private static final int FILED_PER_TURN = 512;
@@ -75,8 +75,9 @@ private static final long FILING_NANOS = 1_000_000;
         }
         Receipt receipt = receipts.lookUp(request.account, request.clientOrderId);
         if (receipt == null) {
-            boolean isResent = request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
-return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
+            boolean isResent =
+                    request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
+            return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
@@ -210,9 +211,12 @@ return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
     }
 
     /** Whether every key has room for so many more requests, even if each leaves three rows. */
-boolean isAmpleFor(int requests) { return 2 * (receipts.bytes() + 3L * Receipts.BYTES * requests) < capacity.limits().receiptBytes(); }
+    boolean isAmpleFor(int requests) {
+        return 2 * (receipts.bytes() + 3L * Receipts.BYTES * requests)
+                < capacity.limits().receiptBytes();
+    }
 
-boolean hasRoomFor(Throttle key, Request request) {
+    boolean hasRoomFor(Throttle key, Request request) {
         if (!request.options.once()) {
             return true;
         }

@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,6 +14,7 @@ class FixRestatementTest extends FixScene {
     private static final int ORDERS_PER_ROUND = 150;
 
     /** Frequent moves cut restatements short, and rare ones let them finish. */
+    @Tag("slow")
     @ParameterizedTest
     @ValueSource(ints = {4, 23})
     void noOrderIsForgottenWheneverTheSessionMoves(int roundsBetweenMoves) {

@@ -2,7 +2,6 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
-import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;

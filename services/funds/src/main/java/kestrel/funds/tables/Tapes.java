@@ -1,6 +1,5 @@
 package kestrel.funds.tables;
 
-import kestrel.state.Lookahead;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.stream.IntStream;
@@ -9,6 +8,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -28,7 +28,7 @@ public final class Tapes {
 
     private final RecordTable tapes;
     private final RecordTable blocks;
-private final Lookahead lookahead;
+    private final Lookahead lookahead;
     /** By the tape's slot. All zero for a tape that no gateway has opened since release 0.2.0. */
     private final LongArray uses;
 
@@ -37,7 +37,7 @@ private final Lookahead lookahead;
     public Tapes(Memory memory) {
         tapes = memory.newTable(END + 1);
         blocks = memory.newTable(BLOCK_WORDS);
-lookahead = new Lookahead(blocks);
+        lookahead = new Lookahead(blocks);
         uses = memory.addedIn(Rulebook.V0_3).newArray(IDLE + 1);
         keysWithLosses = memory.addedIn(Rulebook.V0_3).newTable(1);
     }
@@ -159,13 +159,21 @@ lookahead = new Lookahead(blocks);
 
     private void removeBlocks(int tape, long first, long limit) {
         for (long number = first; number < limit; number++) {
-            if ((number - first) % Lookahead.GROUP == 0) { prefetch(tape, number, limit); }
-blocks.remove(blocks.find(tape, number)); } }
+            if ((number - first) % Lookahead.GROUP == 0) {
+                prefetch(tape, number, limit);
+            }
+            blocks.remove(blocks.find(tape, number));
+        }
+    }
 
-private void prefetch(int tape, long first, long limit) {
-for (long number = first; number < Math.min(limit, first + Lookahead.GROUP); number++) { lookahead.addKey(tape, number); }
-lookahead.fetchBuckets(); lookahead.fetchRecords(); lookahead.clear();
-}
+    private void prefetch(int tape, long first, long limit) {
+        for (long number = first; number < Math.min(limit, first + Lookahead.GROUP); number++) {
+            lookahead.addKey(tape, number);
+        }
+        lookahead.fetchBuckets();
+        lookahead.fetchRecords();
+        lookahead.clear();
+    }
 
     private static int wordOf(long position) {
         return (int) (position % BLOCK_BYTES) / Long.BYTES;

@@ -36,3 +36,21 @@ A twin that lacks a stretch must not let a cursor pass over it, since the other 
 The end of a plain order does not repeat its terms, and adding them would cost every cancel on the order path. But each earlier event gives the price, the total and what has filled. So the search, which runs backwards, goes on to the nearest.
 
 FIX has no request for closed orders, so it has none here.
+
+## Small and large inputs
+
+One run each, on a host with three to four times as much work as cores, so only the ratios count. The large venue had 22.5 million requests on 40 shards: 544 MB of funds log, 608 MB of shards' logs and 27 MB of index.
+
+| | New venue | Large |
+|---|---|---|
+| `history` of an old order | | 2.9 s |
+| `history` of an order that never was | 1.3 s | 4.2 s |
+| 100 closed orders over HTTP: of the busiest account, of a rare one, of one with none | | 0.57, 0.55 and 0.50 s |
+| A page of the feed, of about 5,700 events | | 42 ms, the median of 150 |
+| `backup` into the archive | 2.9 s | 7.0 s, and 45 MB |
+| `restore` from the archive | | 11.4 s |
+
+Most of a search is each shard's last segment, which has no index. That is at most 16 MiB a shard at any age, and naming the pair leaves one shard.
+One reader of the feed got 120,000 events a second there. That is less than the peak's 700,000 or so, which would take several readers with keys for parts of the accounts.
+
+The test that holds closed orders to a client's reports found one bug: an order that a replace moved into a self-trade was listed with its old terms.

@@ -73,7 +73,7 @@ public final class HistoryCommand implements Runnable {
                     .formatted(account, order, missingRequests(found));
         }
 
-        return "account %d has no order %d%s; a rejected request leaves no history"
+        return "account %d has no order %d%s; a rejected request leaves no history, nor does a mass cancel that found nothing"
                 .formatted(account, order, pairName == null ? "" : " on " + pairName);
     }
 

@@ -28,6 +28,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.Subject;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -229,7 +230,6 @@ public final class OrderHistory {
         forEachResult(piece, (kind, result) -> {
             hasRows = true;
 
-            // A cancel or replace that is asked for by its own id shows only by its end.
             if (result.request.account == account) {
                 inShardLogs.add(new RequestId(result.request));
             }
@@ -316,7 +316,14 @@ public final class OrderHistory {
     }
 
     private boolean isAbout(LaneRecord kind, ResultReader results) {
-        return isWanted(results.request.pair) && results.concerns(kind, account, order);
+        Request request = results.request;
+        // A cancel, a replace or a mass cancel may be asked for by its own id.
+        boolean isOwn = !results.isUnrequested()
+                && request.account == account
+                && request.clientOrderId == order
+                && request.order() != order
+                && (kind == LaneRecord.REQUEST || (kind == LaneRecord.DONE && results.subject == Subject.TARGET));
+        return isWanted(request.pair) && (isOwn || results.concerns(kind, account, order));
     }
 
     private void forEachOldRequest(Page.Found slice, Consumer<Request> action) {

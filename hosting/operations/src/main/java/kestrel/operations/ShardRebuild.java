@@ -15,6 +15,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.log.DiskCopy;
 import kestrel.log.Folder;
+import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
@@ -157,10 +158,14 @@ public final class ShardRebuild {
         }
     }
 
-    /** A later snapshot does not count, since its log may not reach back far enough. */
+    /** A later snapshot, as from a rebuild that was interrupted, counts only with a log that reaches as far back. */
     private static boolean has(Survey.Copy twin, Snapshots seed) {
+        SnapshotHeader wanted = seed.kept().getLast().header();
+        boolean reachesBack = twin.status().wholeness().hasLog()
+                && twin.status().start() <= wanted.output().position();
         return twin.status().snapshots().stream()
-                .anyMatch(kept -> kept.header().equals(seed.kept().getLast().header()));
+                .map(Snapshots.Kept::header)
+                .anyMatch(kept -> kept.equals(wanted) || (reachesBack && Backup.age(kept) > Backup.age(wanted)));
     }
 
     private boolean isAtDeadEnd(Survey survey, int lane) {

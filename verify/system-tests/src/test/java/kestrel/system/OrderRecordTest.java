@@ -42,7 +42,7 @@ class OrderRecordTest {
             assertThat(history(cluster, 900001).output()).isEqualTo(whenNew.getFirst());
             assertThat(history(cluster, 900003).output()).isEqualTo(whenNew.getLast());
             assertThat(history(cluster, 900001, "--from=2100-01-01").output()).isEqualTo(whenNew.getFirst());
-            assertThat(history(cluster, 900006).output()).contains(",done,applied,");
+            assertThat(history(cluster, 900006).output()).contains(",cancel,", ",done,cancelled,", ",done,applied,");
             send(cluster, "1,new,900001,BTC-USD,buy,limit,ioc,3,1,");
             assertThat(history(cluster, 900001).output())
                     .startsWith(whenNew.getFirst())

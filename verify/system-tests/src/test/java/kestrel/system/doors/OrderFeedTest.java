@@ -179,6 +179,17 @@ class OrderFeedTest {
     }
 
     @Test
+    void theHistoryOfAMassCancelIsThatOfItsRemovals() {
+        assertThat(Invocation.in(venue.folder().path(), "history", "--account=" + ann, "--order=5000")
+                        .output()
+                        .lines())
+                .filteredOn(row -> row.contains(",done,cancelled,"))
+                .isNotEmpty()
+                .hasSize((int)
+                        told.stream().filter(report -> report.removal != null).count());
+    }
+
+    @Test
     void aCursorOfAnotherFeedOrADamagedOneIsRefused() {
         String ofLedger = all.get("/v1/ledger").body().required("cursor").asString();
         String own = all.get("/v1/orders/feed").body().required("cursor").asString();

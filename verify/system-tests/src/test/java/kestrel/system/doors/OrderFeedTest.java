@@ -308,7 +308,7 @@ class OrderFeedTest {
             page.required("events").forEach(events::add);
             query = "?cursor=" + page.required("cursor").asString();
             if (!page.required("more").asBoolean()) {
-                assertThat(all.get("/v1/orders/feed" + query).body().required("events"))
+                assertThat(all.get("/v1/orders/feed" + query).is(200, "{}").required("events"))
                         .isEmpty();
                 return events;
             }

@@ -139,6 +139,17 @@ final class Succession {
         }
     }
 
+    /** Hands over to one of these, if it would serve as well. */
+    void yieldTo(List<String> members, Fitness own, long nowNanos) {
+        List<String> fit = rivals.values().stream()
+                .filter(rival -> members.contains(rival.name) && nowNanos - rival.heardAt < FRESH_NANOS)
+                .filter(rival ->
+                        !rival.handicap.isWorseThan(group.handicap) && rival.fitness.flawBeside(own, yardstick) == null)
+                .map(Rival::name)
+                .toList();
+        var _ = consensus.handOver(fit::contains, nowNanos);
+    }
+
     private Group.Peer thirdBeside(int member) {
         return group.peers.get(group.peers.getFirst().index() == member ? 1 : 0);
     }

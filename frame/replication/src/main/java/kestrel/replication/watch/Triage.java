@@ -44,6 +44,7 @@ public final class Triage {
     private final Yardstick yardstick;
     private final Probes probes;
     private final Succession succession;
+    private final ZoneBalance balance;
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
     private @Nullable Peers peers;
@@ -64,6 +65,7 @@ public final class Triage {
         yardstick = Yardstick.of(group.host.tuning());
         probes = new Probes(group);
         succession = new Succession(group, consensus, probes);
+        balance = new ZoneBalance(group, leaders);
     }
 
     /** Whether another partition has been without a leader for longer than an election takes. */
@@ -122,6 +124,11 @@ public final class Triage {
         } else {
             followedAt = nowNanos;
             suspicions.clear();
+        }
+        List<String> successors = balance.successors(
+                consensus.leader() != null && !flooded && venue.placement().pendingSplit() == null, nowNanos);
+        if (!successors.isEmpty()) {
+            succession.yieldTo(successors, fitness, nowNanos);
         }
         watchGroups(venue, nowNanos);
         probes.send(nowNanos, this::verdictOn);

@@ -299,8 +299,8 @@ final class Sequencer {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
-        boolean isLong = feedback.hasLongEntry(log.commitStamp());
-        if (isLong && awaited && !isRationed) {
+        boolean isLong = !inbox.isFlooded() && feedback.hasLongEntry(log.commitStamp());
+        if (isLong && awaited && !isRationed && leader.batchSpacingNanos() == 0) {
             sendOff(true, true, nowNanos);
         }
         boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);

@@ -13,8 +13,7 @@ class BacklogTest {
         long ageMicros = 100_000;
 
         assertThat(Backlog.feedbackBytes(ageMicros, true, false)).isLessThan(SWEEP_ENTRY_BYTES);
-        assertThat(Backlog.requestBytes(
-                        QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros, true)))
+        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros, true)))
                 .isEqualTo(SWEEP_ENTRY_BYTES / 2);
     }
 

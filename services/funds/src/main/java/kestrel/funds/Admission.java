@@ -192,7 +192,7 @@ final class Admission {
             return shortOfMoney(from, request, pastBarrier);
         }
         long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
-        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
+        if (!sweeps.hasRoom(from.throttle.keyTag, request, reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
         if (reserve != NONE) {
@@ -423,7 +423,7 @@ final class Admission {
             return deny(from, request, Reason.RATE_LIMITED);
         }
         long reach = sweeps.reach(request);
-        if (!sweeps.hasRoom(from.throttle.keyTag, reach)) {
+        if (!sweeps.hasRoom(from.throttle.keyTag, request, reach)) {
             return Verdict.WAIT_FOR_TURN;
         }
         request.expiresByTimer = false;

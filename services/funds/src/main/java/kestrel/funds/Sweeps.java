@@ -8,7 +8,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Paces each key's takers by the resting orders that they could meet. Its large ones have a {@link WorkWindow} apart, so
- * that one account's sweep does not hold up the key's ordinary trading. Its small ones may fill both.
+ * that one account's sweep does not hold up the key's ordinary trading. Small ones that use a book up may fill both.
  */
 final class Sweeps {
     // As a shard caps them.
@@ -48,15 +48,15 @@ final class Sweeps {
         return met > 1 ? met : 0;
     }
 
-    boolean hasRoom(long keyTag, long reach) {
-        return reach == 0 || window(keyTag, reach).isOpen();
+    boolean hasRoom(long keyTag, Request taker, long reach) {
+        return reach == 0 || window(keyTag, taker, reach).isOpen();
     }
 
     /** Takers use a book up, so however many are on their way, they meet no more than it holds. A fok may leave it as it was. */
     void onSent(long keyTag, Request taker, long reach) {
         if (reach > 0) {
             boolean isFok = taker.tif == TimeInForce.FOK;
-            window(keyTag, reach)
+            window(keyTag, taker, reach)
                     .add(
                             2 * DepthSample.bookOf(taker) + (isFok ? 1 : 0),
                             state.pair(taker.pair).shard(),
@@ -75,8 +75,10 @@ final class Sweeps {
         return taker.options.selfTrade() == SelfTrade.CANCEL_MAKER ? MAX_OWN_ORDERS : 0;
     }
 
-    private WorkWindow window(long keyTag, long reach) {
-        return reach < LARGE && window(small, keyTag).isOpen() ? window(small, keyTag) : window(large, keyTag);
+    private WorkWindow window(long keyTag, Request taker, long reach) {
+        boolean isSmall = reach < LARGE
+                && (taker.tif == TimeInForce.FOK || window(small, keyTag).isOpen());
+        return window(isSmall ? small : large, keyTag);
     }
 
     private WorkWindow window(Long2ObjectHashMap<WorkWindow> windows, long keyTag) {

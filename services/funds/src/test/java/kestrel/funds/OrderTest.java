@@ -38,6 +38,16 @@ class OrderTest extends Story {
     }
 
     @Test
+    void aSweepPaysTheFeeOfEachTradeThoughFundsMergesThoseAtOnePrice() {
+        answers(sell(1, ETH_USD, 50, 1), sell(2, ETH_USD, 50, 1), sell(3, ETH_USD, 50, 1), sell(4, ETH_USD, 55, 1));
+
+        answers(buy(1, ETH_USD, 60, 5));
+
+        assertThat(venue.balance(ANN, USD)).isEqualTo(new Balance(ANN, USD, 1000 - 205 - 60, 60, 0));
+        assertThat(venue.balance(ANN, ETH)).as("four fees, each rounded up").isEqualTo(new Balance(ANN, ETH, 36, 0, 0));
+    }
+
+    @Test
     void moneyFreedByAPipelinedCancelCanBeSpentElsewhere() {
         assertThat(answers(buy(1, BTC_USD, 100, 10), cancel(2, BTC_USD, 1), buy(3, ETH_USD, 100, 10)))
                 .containsExactly("locked 1000", "locked 0", "locked 1000");

@@ -73,7 +73,10 @@ final class Books {
         return orders.find(account, clientOrderId);
     }
 
-    long account(int order) {
+    /** With a guess from {@link Prefetch#likelyTarget}. */
+int find(long account, long clientOrderId, int likely) { return orders.find(account, clientOrderId, likely); }
+
+long account(int order) {
         return orders.keyA(order);
     }
 
@@ -138,8 +141,11 @@ final class Books {
         int known = orders.size();
         int order = orders.findOrInsert(account, clientOrderId);
         Invariant.check(orders.size() > known, "an account's open orders have different ids");
-        int level = levels.findOrInsert(Levels.ladder(pair, side), Levels.rank(side, price));
-        int last = levels.last(level);
+        enqueue(order, pair, side, price, total, open, traits); return order; }
+
+/** Puts an order that is in no queue at the back of its price's. */
+void enqueue(int order, int pair, Side side, long price, long total, long open, int traits) {
+int ladder = Levels.ladder(pair, side); int level = levels.findOrInsert(ladder, Levels.rank(side, price)); int last = levels.append(level, ladder, order, open);
         long[] words = orders.edit(order);
         int at = orders.offset(order);
         words[at + NEIGHBOURS] = Halves.of(last, NONE);
@@ -149,10 +155,7 @@ final class Books {
         if (last != NONE) {
             Halves.setLow(orders, last, NEIGHBOURS, order);
         }
-        levels.setQueue(level, last == NONE ? order : levels.first(level), order);
-        levels.addLots(level, open);
-        return order;
-    }
+        }
 
     /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
     void index(int order) {
@@ -185,29 +188,22 @@ final class Books {
         fill(order, lots);
     }
 
-    void remove(int order) {
+    void remove(int order) { dequeue(order); forget(order); }
+
+/** For an order that is in no queue. */
+void forget(int order) { orders.remove(order); }
+
+/** It keeps its slot and its key, and must next be given to {@link #enqueue} or {@link #forget}. */
+void dequeue(int order) {
         if (isIndexed(order)) {
             own.remove(order, account(order), Levels.ladder(pair(order), side(order)));
         }
         int level = level(order);
         int previous = previous(order);
         int next = next(order);
-        levels.addLots(level, -open(order));
-        orders.remove(order);
-        if (previous == NONE && next == NONE) {
-            levels.remove(level);
-            return;
-        }
-        if (previous == NONE) {
-            levels.setQueue(level, next, levels.last(level));
-        } else {
-            Halves.setLow(orders, previous, NEIGHBOURS, next);
-        }
-        if (next == NONE) {
-            levels.setQueue(level, levels.first(level), previous);
-        } else {
-            Halves.setHigh(orders, next, NEIGHBOURS, previous);
-        }
+        levels.leave(level, previous, next, open(order));
+if (previous != NONE) { Halves.setLow(orders, previous, NEIGHBOURS, next); }
+if (next != NONE) { Halves.setHigh(orders, next, NEIGHBOURS, previous); }
     }
 
     private boolean isIndexed(int order) {

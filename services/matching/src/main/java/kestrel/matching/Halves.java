@@ -21,10 +21,10 @@ final class Halves {
     }
 
     static void setHigh(RecordTable table, int slot, int field, int value) {
-        table.set(slot, field, of(value, low(table.get(slot, field))));
+        long[] words = table.edit(slot); int at = table.offset(slot) + field; words[at] = of(value, low(words[at]));
     }
 
     static void setLow(RecordTable table, int slot, int field, int value) {
-        table.set(slot, field, of(high(table.get(slot, field)), value));
+        long[] words = table.edit(slot); int at = table.offset(slot) + field; words[at] = of(high(words[at]), value);
     }
 }

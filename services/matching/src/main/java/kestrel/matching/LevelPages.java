@@ -18,13 +18,16 @@ final class LevelPages {
 
     private static final int TICK_BITS = Integer.numberOfTrailingZeros(TICKS);
 
-    private static final int IN_USE = 0;
+    private static final int RECENT_BITS = 9; private static final int IN_USE = 0;
     private static final int NODE = 1;
 
     /** By ladder and first rank. */
     private final RecordTable pages;
 
     private final LongArray rows;
+
+/** The page that was last found, by some bits of its ladder and its rank. Only ever a guess, and so no part of the state. */
+private final short[] recent = new short[1 << RECENT_BITS];
 
     LevelPages(Memory memory) {
         pages = memory.newTable(NODE + 1);
@@ -55,7 +58,10 @@ final class LevelPages {
 
     /** The page that spans the rank, if any. */
     int find(int ladder, long rank) {
-        return pages.find(ladder, startOf(rank));
+        int place = ((ladder * 0x9E37_79B9 >>> -RECENT_BITS) + (int) (rank >> TICK_BITS)) & (recent.length - 1);
+int page = pages.find(ladder, startOf(rank), recent[place]);
+if (page != NONE) { recent[place] = (short) page; }
+return page;
     }
 
     int start(int ladder, long rank, int node) {
@@ -86,7 +92,7 @@ final class LevelPages {
     boolean removeLevel(int level) {
         long others = pages.get(pageOf(level), IN_USE) & ~(1L << ~level);
         pages.set(pageOf(level), IN_USE, others);
-        set(level, Levels.QUEUE, 0);
+        rows.set(~level, Levels.QUEUE, 0);
         return others != 0;
     }
 
@@ -111,13 +117,9 @@ final class LevelPages {
         return rows.get(~level, field);
     }
 
-    void set(int level, int field, long value) {
-        rows.set(~level, field, value);
-    }
+    long[] edit(int level) { return rows.edit(~level); }
 
-    void add(int level, int field, long delta) {
-        rows.add(~level, field, delta);
-    }
+int offset(int level) { return rows.offset(~level); }
 
     private static int firstOf(int page, long inUse) {
         return inUse == 0 ? NONE : levelAt(page, Long.numberOfTrailingZeros(inUse));

@@ -32,7 +32,9 @@ final class Levels {
     /** Further than this from the best price, in ticks, a level does not start a page. */
     private static final int NEAR = 16 * LevelPages.TICKS;
 
-    private final RecordTable nodes;
+    private static final Side[] SIDES = Side.values();
+
+private final RecordTable nodes;
     private final LongArray ladders;
     private final LevelTree tree;
     private final LevelPages pages;
@@ -51,7 +53,8 @@ final class Levels {
     }
 
     static long rank(Side side, long price) {
-        return side == Side.BUY ? -price : price;
+        // Without a branch, which could not be predicted.
+return price * (2L * side.ordinal() - 1);
     }
 
     /** For the levels that are not in pages. Its keys are a ladder and a rank. */
@@ -70,7 +73,7 @@ final class Levels {
     }
 
     Side side(int level) {
-        return ladderOf(level) % 2 == Side.BUY.ordinal() ? Side.BUY : Side.SELL;
+        return SIDES[ladderOf(level) & 1];
     }
 
     long rank(int level) {
@@ -89,15 +92,26 @@ final class Levels {
         return Halves.low(get(level, QUEUE));
     }
 
-    void setQueue(int level, int first, int last) {
-        if (LevelPages.holds(level)) {
-            pages.set(level, QUEUE, Halves.of(first, last));
-        } else {
-            nodes.set(level, QUEUE, Halves.of(first, last));
-        }
-    }
+    /** Puts an order with these lots at the back of the queue, and returns the one that was there. */
+int append(int level, int ladder, int order, long lots) {
+long[] words = edit(level); int at = offset(level);
+long queue = words[at + QUEUE];
+words[at + QUEUE] = Halves.of(queue == 0 ? order : Halves.high(queue), order);
+words[at + LOTS] += lots;
+// This checks the level's sum for overflow too.
+ladders.add(ladder, LADDER_LOTS, lots);
+return Halves.low(queue); }
 
-    long lots(int level) {
+/** Takes out an order that had these neighbours and lots. The level goes with its last order. */
+void leave(int level, int previous, int next, long lots) {
+long[] words = edit(level); int at = offset(level); int ladder = ladderOf(level);
+long queue = words[at + QUEUE];
+words[at + QUEUE] = Halves.of(previous == NONE ? next : Halves.high(queue), next == NONE ? previous : Halves.low(queue));
+words[at + LOTS] -= lots;
+ladders.add(ladder, LADDER_LOTS, -lots);
+if ((previous | next) == NONE) { remove(level); } }
+
+long lots(int level) {
         return get(level, LOTS);
     }
 
@@ -106,11 +120,7 @@ final class Levels {
     }
 
     void addLots(int level, long lots) {
-        if (LevelPages.holds(level)) {
-            pages.add(level, LOTS, lots);
-        } else {
-            nodes.add(level, LOTS, lots);
-        }
+        edit(level)[offset(level) + LOTS] += lots;
         ladders.add(ladderOf(level), LADDER_LOTS, lots);
     }
 
@@ -207,7 +217,11 @@ final class Levels {
         return LevelPages.holds(level) ? pages.get(level, field) : nodes.get(level, field);
     }
 
-    private int ladderOf(int level) {
+    private long[] edit(int level) { return LevelPages.holds(level) ? pages.edit(level) : nodes.edit(level); }
+
+private int offset(int level) { return LevelPages.holds(level) ? pages.offset(level) : nodes.offset(level); }
+
+private int ladderOf(int level) {
         return LevelPages.holds(level) ? pages.ladder(level) : (int) nodes.keyA(level);
     }
 }

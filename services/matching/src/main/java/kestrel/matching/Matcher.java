@@ -129,9 +129,9 @@ final class Matcher {
         return lockedUnits;
     }
 
-    void process(Request request) {
+    void process(Request request, int likelyTarget) {
         Pair pair = pairs.get(request.pair);
-        int target = request.action == Action.NEW ? NONE : target(request);
+        int target = request.action == Action.NEW ? NONE : target(request, likelyTarget);
         stateWanted = !request.isPlain() && request.options.isTracked();
         boolean inVain = request.action == Action.REMOVE && target == NONE && !removesLevels(request);
         results.request(request, inVain ? 0 : pairs.nextPairSeq(request.pair));
@@ -623,8 +623,7 @@ final class Matcher {
         return request.action == Action.NEW && !request.market && request.tif == TimeInForce.FOK;
     }
 
-    private int target(Request request) {
-        int order = books.find(request.account, request.target);
+    private int target(Request request, int likely) { int order = books.find(request.account, request.target, likely);
         return order != NONE && books.pair(order) == request.pair ? order : NONE;
     }
 

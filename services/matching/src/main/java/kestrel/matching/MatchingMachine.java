@@ -211,7 +211,7 @@ public final class MatchingMachine implements DerivedMachine {
             return false;
         } else {
             results.nextIsAt(groupOffsets[index], groupOffsets[index + 1]);
-            matcher.process(request);
+            matcher.process(request, prefetch.likelyTarget(index));
             budget.spend(WorkBudget.REQUEST);
         }
         return !matcher.isCutShort();
@@ -372,7 +372,7 @@ public final class MatchingMachine implements DerivedMachine {
             Request request = group[count++];
             slice.next(request);
             groupOffsets[count] = slice.offset();
-            prefetch.add(request);
+            prefetch.add(request, count - 1);
         }
         prefetch.fetch();
         return count;

@@ -15,7 +15,7 @@ final class Prefetch {
     private final Lookahead neighbours;
     private final Lookahead loneLevels;
     private final Lookahead notes;
-    private boolean anyTracked;
+    private final int[] targetKeys = new int[Lookahead.GROUP]; private boolean anyTracked;
 
     /** The levels in pages that orders may join. */
     private final int[] joined = new int[Lookahead.GROUP];
@@ -35,11 +35,12 @@ final class Prefetch {
         loneLevels = levels.lookahead();
     }
 
-    void add(Request request) {
+    /** The request has this index in its group. */
+void add(Request request, int index) {
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         } else {
-            targets.addKey(request.account, request.target);
+            targetKeys[index] = targets.addKey(request.account, request.target);
         }
         if (!request.cancels()) {
             addLevel(Levels.ladder(request.pair, request.side), Levels.rank(request.side, request.price));
@@ -90,7 +91,10 @@ final class Prefetch {
         joinedCount = 0;
     }
 
-    private void addLevel(int ladder, long rank) {
+    /** A guess, from a fetch until the next group is gathered. */
+int likelyTarget(int index) { return targets.likelySlot(targetKeys[index]); }
+
+private void addLevel(int ladder, long rank) {
         int level = levels.placeInPage(ladder, rank);
         if (level != NONE) {
             joined[joinedCount++] = level;

@@ -72,7 +72,7 @@ class LevelsTest {
             assertThat(mixed.rank(mixed.after(level))).isEqualTo(next);
             if (model.add(rank)) {
                 assertThat(mixed.last(level)).isEqualTo(NONE);
-                mixed.setQueue(level, 1, 1);
+                mixed.append(level, LADDER, 1, 0);
             } else {
                 mixed.remove(level);
                 model.remove(rank);

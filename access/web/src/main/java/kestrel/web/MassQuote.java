@@ -1,7 +1,9 @@
 package kestrel.web;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.protocol.Request;
@@ -10,7 +12,9 @@ import kestrel.protocol.Request;
 final class MassQuote {
     static final String PATH = "/v1/mass-quotes";
 
-    private final Exchange exchange;
+    private record Id(long account, long clientOrderId) {}
+
+private final Exchange exchange;
     private final List<Fields> quotes;
     private final Report[] answers;
     private int unanswered;
@@ -35,13 +39,13 @@ final class MassQuote {
     /** Nothing is sent if any is malformed. */
     private void send() {
         Shift shift = exchange.connection.shift;
-        List<KeySession.Asked> parts = new ArrayList<>();
+        List<KeySession.Asked> parts = new ArrayList<>(); Set<Id> ids = new HashSet<>();
         for (Fields fields : quotes) {
             int index = parts.size();
             Request quote = new Request();
             fields.requireWellFormed();
             fields.check(Operation.QUOTE.required, Operation.QUOTE.optional);
-            Requests.read(Operation.QUOTE, fields, shift.markets(), quote);
+            Requests.read(Operation.QUOTE, fields, shift.markets(), quote); if (!ids.add(new Id(quote.account, quote.clientOrderId))) { throw HttpError.malformed("each of an account's quotes needs its own client_order_id, whatever its pair"); }
             parts.add(new KeySession.Asked(quote, exchange, fields.heldBytes(), answer -> onAnswer(index, answer)));
         }
         KeySession session = shift.session(

@@ -81,7 +81,9 @@ class QuotesTest {
                 .is(422, "{'reason':'off_lot'}");
         awaitDepth(one, 1, 0);
 
-        String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
+        String pull = body(one, maker, "'bids':[]");
+web.post("/v1/mass-quotes", List.of(pull, pull.replace(one.name(), other.name())).toString()).is(400, "{'error':'malformed'}");
+String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
                 .toString();
         assertThat(schemas.check(web.post("/v1/mass-quotes", both).body(), "Reports")
                         .path("reports"))

@@ -29,6 +29,18 @@ Matching's time for a request, as a share of the time without pages. The builds 
 
 The last two were not kept: they gain little more than the noise, and lose on one pair.
 
+## Fewer look-ups
+
+Each row adds to the one above. The figures are matching's time as a share of `40f18a20`'s, from `time-machines` on a very busy host, where the noise is about 0.1. So only the last row's gain is sure. The results' digest never changed.
+
+| Variant | Default, batches of 1,000 | Of 100 | Quotes |
+|---|---|---|---|
+| An insert hashes its key once | 0.99 | 1.02 | |
+| The page that was last found is tried first | 0.93 | 0.96 | |
+| A level's row is found once for each order that joins or leaves | 1.00 | 1.02 | |
+| No branch on the side, and a cancel takes its target's slot from the lookahead | 0.89 | 1.00 | 0.93 |
+| A quote's new levels take over the orders of those that it ends | | | 0.72 |
+
 ## Wrong guess
 
 The bitmap was expected to give much of the sketch's gain. It gives about half of the tree's share, and the aim of 330 ns on default traffic is missed.

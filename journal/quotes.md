@@ -42,6 +42,9 @@ So it is a record of its own, like an auction's prompt. Funds ignores a shard's 
 Receipts are by account and id, and one MassQuote has one id on many pairs. A quote's number already stops a second copy, so FIX quotes have no receipt.
 That leaves a resent quote whose first copy never came, perhaps with a mass cancel behind it that did. It is made to fail, and so only pulls. Nobody wants prices from before an outage anyway.
 
+HTTP and WebSocket do keep receipts, so there one id cannot serve two pairs. The manual implied that it could, and a mass quote that tried got 200 with a `duplicate_id` inside. It now gets 400.
+Keying a quote's receipt by its pair was rejected, since `status` finds a request by account and id alone.
+
 Forty ExecutionReports for each quote would cost more than the replaces did. One QuoteStatusReport stands for them.
 
 ## Tests
@@ -52,3 +55,4 @@ Forty ExecutionReports for each quote would cost more than the replaces did. One
 
 - A ladder travels among a request's options, and `Request.with` replaced those whole. So `send` turned every quote into a pull, as any program would that set a deadline. Every test below the command passed. It now keeps them.
 - An entry that was cut short for its pulls had not spent its budget, so the shard went on with the request inside the same entry. The test that cuts every step short found it.
+- FIX reported every ending of a level as Canceled, even `filled`, right after the fill. The test waited for the messages that it expected and skipped the rest. A user's script that counted them found it.

@@ -83,7 +83,10 @@ final class QuoteReports {
             onRequestDone(event, request, isOwn);
         } else if (isTold(event, isOwn) && event.removal != null) {
             onRemoved(event);
-        } else if (isTold(event, isOwn) && event.event != Event.RESTING && event.outcome != Outcome.CANCELLED) {
+        } else if (isTold(event, isOwn)
+                && event.event != Event.RESTING
+                && event.outcome != Outcome.CANCELLED
+                && event.outcome != Outcome.FILLED) {
             onLevel(event);
         }
     }

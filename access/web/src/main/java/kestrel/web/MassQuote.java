@@ -14,7 +14,7 @@ final class MassQuote {
 
     private record Id(long account, long clientOrderId) {}
 
-private final Exchange exchange;
+    private final Exchange exchange;
     private final List<Fields> quotes;
     private final Report[] answers;
     private int unanswered;
@@ -39,13 +39,18 @@ private final Exchange exchange;
     /** Nothing is sent if any is malformed. */
     private void send() {
         Shift shift = exchange.connection.shift;
-        List<KeySession.Asked> parts = new ArrayList<>(); Set<Id> ids = new HashSet<>();
+        List<KeySession.Asked> parts = new ArrayList<>();
+        Set<Id> ids = new HashSet<>();
         for (Fields fields : quotes) {
             int index = parts.size();
             Request quote = new Request();
             fields.requireWellFormed();
             fields.check(Operation.QUOTE.required, Operation.QUOTE.optional);
-            Requests.read(Operation.QUOTE, fields, shift.markets(), quote); if (!ids.add(new Id(quote.account, quote.clientOrderId))) { throw HttpError.malformed("each of an account's quotes needs its own client_order_id, whatever its pair"); }
+            Requests.read(Operation.QUOTE, fields, shift.markets(), quote);
+            if (!ids.add(new Id(quote.account, quote.clientOrderId))) {
+                throw HttpError.malformed(
+                        "each of an account's quotes needs its own client_order_id, whatever its pair");
+            }
             parts.add(new KeySession.Asked(quote, exchange, fields.heldBytes(), answer -> onAnswer(index, answer)));
         }
         KeySession session = shift.session(

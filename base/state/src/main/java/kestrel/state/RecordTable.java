@@ -87,17 +87,24 @@ public final class RecordTable extends Rows {
     }
 
     public int findOrInsert(long keyA, long keyB) {
-        long home = homeOf(keyA, keyB); int slot = search(keyA, keyB, home);
-return slot != NONE ? slot : isDueToSplit() ? insert(keyA, keyB) : insertAt(home, keyA, keyB);
+        long home = homeOf(keyA, keyB);
+        int slot = search(keyA, keyB, home);
+        return slot != NONE ? slot : isDueToSplit() ? insert(keyA, keyB) : insertAt(home, keyA, keyB);
     }
 
     /** Adds a record whose fields are zero. The key must not be in the table. */
     public int insert(long keyA, long keyB) {
-        if (isDueToSplit()) { splitBucket(); } return insertAt(homeOf(keyA, keyB), keyA, keyB); }
+        if (isDueToSplit()) {
+            splitBucket();
+        }
+        return insertAt(homeOf(keyA, keyB), keyA, keyB);
+    }
 
-private boolean isDueToSplit() { return size >= bucketCount * RECORDS_PER_BUCKET; }
+    private boolean isDueToSplit() {
+        return size >= bucketCount * RECORDS_PER_BUCKET;
+    }
 
-private int insertAt(long home, long keyA, long keyB) {
+    private int insertAt(long home, long keyA, long keyB) {
         size++;
         int slot = size < slotLimit ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
         long link = enter(slot, home);

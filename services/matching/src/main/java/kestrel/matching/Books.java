@@ -74,9 +74,11 @@ final class Books {
     }
 
     /** With a guess from {@link Prefetch#likelyTarget}. */
-int find(long account, long clientOrderId, int likely) { return orders.find(account, clientOrderId, likely); }
+    int find(long account, long clientOrderId, int likely) {
+        return orders.find(account, clientOrderId, likely);
+    }
 
-long account(int order) {
+    long account(int order) {
         return orders.keyA(order);
     }
 
@@ -141,11 +143,15 @@ long account(int order) {
         int known = orders.size();
         int order = orders.findOrInsert(account, clientOrderId);
         Invariant.check(orders.size() > known, "an account's open orders have different ids");
-        enqueue(order, pair, side, price, total, open, traits); return order; }
+        enqueue(order, pair, side, price, total, open, traits);
+        return order;
+    }
 
-/** Puts an order that is in no queue at the back of its price's. */
-void enqueue(int order, int pair, Side side, long price, long total, long open, int traits) {
-int ladder = Levels.ladder(pair, side); int level = levels.findOrInsert(ladder, Levels.rank(side, price)); int last = levels.append(level, ladder, order, open);
+    /** Puts an order that is in no queue at the back of its price's. */
+    void enqueue(int order, int pair, Side side, long price, long total, long open, int traits) {
+        int ladder = Levels.ladder(pair, side);
+        int level = levels.findOrInsert(ladder, Levels.rank(side, price));
+        int last = levels.append(level, ladder, order, open);
         long[] words = orders.edit(order);
         int at = orders.offset(order);
         words[at + NEIGHBOURS] = Halves.of(last, NONE);
@@ -155,7 +161,7 @@ int ladder = Levels.ladder(pair, side); int level = levels.findOrInsert(ladder, 
         if (last != NONE) {
             Halves.setLow(orders, last, NEIGHBOURS, order);
         }
-        }
+    }
 
     /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
     void index(int order) {
@@ -188,13 +194,18 @@ int ladder = Levels.ladder(pair, side); int level = levels.findOrInsert(ladder, 
         fill(order, lots);
     }
 
-    void remove(int order) { dequeue(order); forget(order); }
+    void remove(int order) {
+        dequeue(order);
+        forget(order);
+    }
 
-/** For an order that is in no queue. */
-void forget(int order) { orders.remove(order); }
+    /** For an order that is in no queue. */
+    void forget(int order) {
+        orders.remove(order);
+    }
 
-/** It keeps its slot and its key, and must next be given to {@link #enqueue} or {@link #forget}. */
-void dequeue(int order) {
+    /** It keeps its slot and its key, and must next be given to {@link #enqueue} or {@link #forget}. */
+    void dequeue(int order) {
         if (isIndexed(order)) {
             own.remove(order, account(order), Levels.ladder(pair(order), side(order)));
         }
@@ -202,8 +213,12 @@ void dequeue(int order) {
         int previous = previous(order);
         int next = next(order);
         levels.leave(level, previous, next, open(order));
-if (previous != NONE) { Halves.setLow(orders, previous, NEIGHBOURS, next); }
-if (next != NONE) { Halves.setHigh(orders, next, NEIGHBOURS, previous); }
+        if (previous != NONE) {
+            Halves.setLow(orders, previous, NEIGHBOURS, next);
+        }
+        if (next != NONE) {
+            Halves.setHigh(orders, next, NEIGHBOURS, previous);
+        }
     }
 
     private boolean isIndexed(int order) {

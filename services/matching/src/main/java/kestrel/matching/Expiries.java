@@ -145,6 +145,7 @@ final class Expiries {
     private void end(int order) {
         budget.spend(WorkBudget.MAKER);
         matcher.process(
-                removal.remove(books.account(order), books.pair(order), books.clientOrderId(order), Removal.EXPIRY), order);
+                removal.remove(books.account(order), books.pair(order), books.clientOrderId(order), Removal.EXPIRY),
+                order);
     }
 }

@@ -21,10 +21,14 @@ final class Halves {
     }
 
     static void setHigh(RecordTable table, int slot, int field, int value) {
-        long[] words = table.edit(slot); int at = table.offset(slot) + field; words[at] = of(value, low(words[at]));
+        long[] words = table.edit(slot);
+        int at = table.offset(slot) + field;
+        words[at] = of(value, low(words[at]));
     }
 
     static void setLow(RecordTable table, int slot, int field, int value) {
-        long[] words = table.edit(slot); int at = table.offset(slot) + field; words[at] = of(high(words[at]), value);
+        long[] words = table.edit(slot);
+        int at = table.offset(slot) + field;
+        words[at] = of(high(words[at]), value);
     }
 }

@@ -18,7 +18,8 @@ final class LevelPages {
 
     private static final int TICK_BITS = Integer.numberOfTrailingZeros(TICKS);
 
-    private static final int RECENT_BITS = 9; private static final int IN_USE = 0;
+    private static final int RECENT_BITS = 9;
+    private static final int IN_USE = 0;
     private static final int NODE = 1;
 
     /** By ladder and first rank. */
@@ -26,8 +27,8 @@ final class LevelPages {
 
     private final LongArray rows;
 
-/** The page that was last found, by some bits of its ladder and its rank. Only ever a guess, and so no part of the state. */
-private final short[] recent = new short[1 << RECENT_BITS];
+    /** The page that was last found, by some bits of its ladder and its rank. Only ever a guess, and so no part of the state. */
+    private final short[] recent = new short[1 << RECENT_BITS];
 
     LevelPages(Memory memory) {
         pages = memory.newTable(NODE + 1);
@@ -59,9 +60,11 @@ private final short[] recent = new short[1 << RECENT_BITS];
     /** The page that spans the rank, if any. */
     int find(int ladder, long rank) {
         int place = ((ladder * 0x9E37_79B9 >>> -RECENT_BITS) + (int) (rank >> TICK_BITS)) & (recent.length - 1);
-int page = pages.find(ladder, startOf(rank), recent[place]);
-if (page != NONE) { recent[place] = (short) page; }
-return page;
+        int page = pages.find(ladder, startOf(rank), recent[place]);
+        if (page != NONE) {
+            recent[place] = (short) page;
+        }
+        return page;
     }
 
     int start(int ladder, long rank, int node) {
@@ -117,9 +120,13 @@ return page;
         return rows.get(~level, field);
     }
 
-    long[] edit(int level) { return rows.edit(~level); }
+    long[] edit(int level) {
+        return rows.edit(~level);
+    }
 
-int offset(int level) { return rows.offset(~level); }
+    int offset(int level) {
+        return rows.offset(~level);
+    }
 
     private static int firstOf(int page, long inUse) {
         return inUse == 0 ? NONE : levelAt(page, Long.numberOfTrailingZeros(inUse));

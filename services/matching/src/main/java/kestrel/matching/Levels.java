@@ -34,7 +34,7 @@ final class Levels {
 
     private static final Side[] SIDES = Side.values();
 
-private final RecordTable nodes;
+    private final RecordTable nodes;
     private final LongArray ladders;
     private final LevelTree tree;
     private final LevelPages pages;
@@ -54,7 +54,7 @@ private final RecordTable nodes;
 
     static long rank(Side side, long price) {
         // Without a branch, which could not be predicted.
-return price * (2L * side.ordinal() - 1);
+        return price * (2L * side.ordinal() - 1);
     }
 
     /** For the levels that are not in pages. Its keys are a ladder and a rank. */
@@ -93,25 +93,33 @@ return price * (2L * side.ordinal() - 1);
     }
 
     /** Puts an order with these lots at the back of the queue, and returns the one that was there. */
-int append(int level, int ladder, int order, long lots) {
-long[] words = edit(level); int at = offset(level);
-long queue = words[at + QUEUE];
-words[at + QUEUE] = Halves.of(queue == 0 ? order : Halves.high(queue), order);
-words[at + LOTS] += lots;
-// This checks the level's sum for overflow too.
-ladders.add(ladder, LADDER_LOTS, lots);
-return Halves.low(queue); }
+    int append(int level, int ladder, int order, long lots) {
+        long[] words = edit(level);
+        int at = offset(level);
+        long queue = words[at + QUEUE];
+        words[at + QUEUE] = Halves.of(queue == 0 ? order : Halves.high(queue), order);
+        words[at + LOTS] += lots;
+        // This checks the level's sum for overflow too.
+        ladders.add(ladder, LADDER_LOTS, lots);
+        return Halves.low(queue);
+    }
 
-/** Takes out an order that had these neighbours and lots. The level goes with its last order. */
-void leave(int level, int previous, int next, long lots) {
-long[] words = edit(level); int at = offset(level); int ladder = ladderOf(level);
-long queue = words[at + QUEUE];
-words[at + QUEUE] = Halves.of(previous == NONE ? next : Halves.high(queue), next == NONE ? previous : Halves.low(queue));
-words[at + LOTS] -= lots;
-ladders.add(ladder, LADDER_LOTS, -lots);
-if ((previous | next) == NONE) { remove(level); } }
+    /** Takes out an order that had these neighbours and lots. The level goes with its last order. */
+    void leave(int level, int previous, int next, long lots) {
+        long[] words = edit(level);
+        int at = offset(level);
+        int ladder = ladderOf(level);
+        long queue = words[at + QUEUE];
+        words[at + QUEUE] =
+                Halves.of(previous == NONE ? next : Halves.high(queue), next == NONE ? previous : Halves.low(queue));
+        words[at + LOTS] -= lots;
+        ladders.add(ladder, LADDER_LOTS, -lots);
+        if ((previous | next) == NONE) {
+            remove(level);
+        }
+    }
 
-long lots(int level) {
+    long lots(int level) {
         return get(level, LOTS);
     }
 
@@ -217,11 +225,15 @@ long lots(int level) {
         return LevelPages.holds(level) ? pages.get(level, field) : nodes.get(level, field);
     }
 
-    private long[] edit(int level) { return LevelPages.holds(level) ? pages.edit(level) : nodes.edit(level); }
+    private long[] edit(int level) {
+        return LevelPages.holds(level) ? pages.edit(level) : nodes.edit(level);
+    }
 
-private int offset(int level) { return LevelPages.holds(level) ? pages.offset(level) : nodes.offset(level); }
+    private int offset(int level) {
+        return LevelPages.holds(level) ? pages.offset(level) : nodes.offset(level);
+    }
 
-private int ladderOf(int level) {
+    private int ladderOf(int level) {
         return LevelPages.holds(level) ? pages.ladder(level) : (int) nodes.keyA(level);
     }
 }

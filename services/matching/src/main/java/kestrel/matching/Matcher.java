@@ -623,7 +623,8 @@ final class Matcher {
         return request.action == Action.NEW && !request.market && request.tif == TimeInForce.FOK;
     }
 
-    private int target(Request request, int likely) { int order = books.find(request.account, request.target, likely);
+    private int target(Request request, int likely) {
+        int order = books.find(request.account, request.target, likely);
         return order != NONE && books.pair(order) == request.pair ? order : NONE;
     }
 

@@ -15,7 +15,8 @@ final class Prefetch {
     private final Lookahead neighbours;
     private final Lookahead loneLevels;
     private final Lookahead notes;
-    private final int[] targetKeys = new int[Lookahead.GROUP]; private boolean anyTracked;
+    private final int[] targetKeys = new int[Lookahead.GROUP];
+    private boolean anyTracked;
 
     /** The levels in pages that orders may join. */
     private final int[] joined = new int[Lookahead.GROUP];
@@ -36,7 +37,7 @@ final class Prefetch {
     }
 
     /** The request has this index in its group. */
-void add(Request request, int index) {
+    void add(Request request, int index) {
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         } else {
@@ -92,9 +93,11 @@ void add(Request request, int index) {
     }
 
     /** A guess, from a fetch until the next group is gathered. */
-int likelyTarget(int index) { return targets.likelySlot(targetKeys[index]); }
+    int likelyTarget(int index) {
+        return targets.likelySlot(targetKeys[index]);
+    }
 
-private void addLevel(int ladder, long rank) {
+    private void addLevel(int ladder, long rank) {
         int level = levels.placeInPage(ladder, rank);
         if (level != NONE) {
             joined[joinedCount++] = level;

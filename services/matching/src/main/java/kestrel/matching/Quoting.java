@@ -38,10 +38,10 @@ final class Quoting {
     // seats.
     private final int[][] kept = new int[SIDES.length][Ladder.MAX_LEVELS];
     private final int[] seats = new int[SIDES.length];
-/** By side, the orders of levels that it has ended. New levels take them over, which spares both a visit to the hash table. */
-private final int[][] spare = new int[SIDES.length][Ladder.MAX_LEVELS];
+    /** By side, the orders of levels that it has ended. New levels take them over, which spares both a visit to the hash table. */
+    private final int[][] spare = new int[SIDES.length][Ladder.MAX_LEVELS];
 
-private final int[] spareCount = new int[SIDES.length];
+    private final int[] spareCount = new int[SIDES.length];
 
     Quoting(
             PairRegistry pairs,
@@ -138,11 +138,16 @@ private final int[] spareCount = new int[SIDES.length];
             }
             if (index < count && asked.price(side, index) == price && asked.lots(side, index) <= open) {
                 keeps[index] = order;
-                } else if (spareCount[side.ordinal()] < count && open == books.total(order)) {
-budget.spend(WorkBudget.LEVEL); change.ended.add(levels.quoteId(order), side, price, open, 0, 0, Outcome.CANCELLED);
-books.dequeue(order); spare[side.ordinal()][spareCount[side.ordinal()]++] = order;
-} else { drop(order, Outcome.CANCELLED); continue; }
-seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));
+            } else if (spareCount[side.ordinal()] < count && open == books.total(order)) {
+                budget.spend(WorkBudget.LEVEL);
+                change.ended.add(levels.quoteId(order), side, price, open, 0, 0, Outcome.CANCELLED);
+                books.dequeue(order);
+                spare[side.ordinal()][spareCount[side.ordinal()]++] = order;
+            } else {
+                drop(order, Outcome.CANCELLED);
+                continue;
+            }
+            seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));
         }
     }
 
@@ -176,7 +181,10 @@ seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));
                 drop(order, obstacle);
             }
         }
-        levels.link(owner, side, last, NONE); while (spareCount[side.ordinal()] > 0) { books.forget(takeSpare(side)); }
+        levels.link(owner, side, last, NONE);
+        while (spareCount[side.ordinal()] > 0) {
+            books.forget(takeSpare(side));
+        }
         budget.spend(asked.count(side) * WorkBudget.LEVEL);
     }
 
@@ -191,9 +199,22 @@ seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));
 
     private int add(Request quote, Side side, long price, long lots) {
         int order;
-if (spareCount[side.ordinal()] > 0) { order = takeSpare(side); books.enqueue(order, quote.pair, side, price, lots, lots, TRAITS); }
-else { int seat = Integer.numberOfTrailingZeros(~seats[side.ordinal()]); seats[side.ordinal()] |= 1 << seat;
-order = books.add(quote.account, QuotedLevels.key(quote.pair, side, seat), quote.pair, side, price, lots, lots, TRAITS); }
+        if (spareCount[side.ordinal()] > 0) {
+            order = takeSpare(side);
+            books.enqueue(order, quote.pair, side, price, lots, lots, TRAITS);
+        } else {
+            int seat = Integer.numberOfTrailingZeros(~seats[side.ordinal()]);
+            seats[side.ordinal()] |= 1 << seat;
+            order = books.add(
+                    quote.account,
+                    QuotedLevels.key(quote.pair, side, seat),
+                    quote.pair,
+                    side,
+                    price,
+                    lots,
+                    lots,
+                    TRAITS);
+        }
         levels.name(order, quote.clientOrderId);
         if (phases.collects(quote.pair)) {
             overlap.onJoined(order);
@@ -202,9 +223,11 @@ order = books.add(quote.account, QuotedLevels.key(quote.pair, side, seat), quote
         return order;
     }
 
-    private int takeSpare(Side side) { return spare[side.ordinal()][--spareCount[side.ordinal()]]; }
+    private int takeSpare(Side side) {
+        return spare[side.ordinal()][--spareCount[side.ordinal()]];
+    }
 
-private int keep(int order, long lots) {
+    private int keep(int order, long lots) {
         if (lots < books.open(order)) {
             books.shrink(order, books.open(order) - lots);
         }

@@ -82,8 +82,11 @@ class QuotesTest {
         awaitDepth(one, 1, 0);
 
         String pull = body(one, maker, "'bids':[]");
-web.post("/v1/mass-quotes", List.of(pull, pull.replace(one.name(), other.name())).toString()).is(400, "{'error':'malformed'}");
-String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
+        web.post(
+                        "/v1/mass-quotes",
+                        List.of(pull, pull.replace(one.name(), other.name())).toString())
+                .is(400, "{'error':'malformed'}");
+        String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
                 .toString();
         assertThat(schemas.check(web.post("/v1/mass-quotes", both).body(), "Reports")
                         .path("reports"))
@@ -117,6 +120,9 @@ String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker,
 
             web.post("/v1/orders", body(pair, taker, "'side':'sell','price':'1','quantity':'3','tif':'ioc'"));
             expect(heard, "150=F|39=2|37=7.B.998|31=9.98|32=0.1|851=1");
+            assertThat(field(expect(heard, "35=8"), 37))
+                    .as("a level's last fill is its last report")
+                    .isEqualTo("7.B.997");
             expect(heard, "35=AI|297=6|58=protection pair_seq=5");
             Session.sendToTarget(ladders(maker, 8, pair), TRADING);
             expect(heard, "35=b|117=8|297=5|58=protection_tripped");

@@ -47,11 +47,11 @@ final class EarlierRecord {
         });
     }
 
-    /** Copies the latest part, and leaves the rest to the venue. Returns its archive. */
-    Disk handTo(ClusterFolder folder) {
+    /** Copies the latest so many bytes, and leaves the rest to the venue. Returns its archive. */
+    Disk handTo(ClusterFolder folder, long bytes) {
         HeirDisk heir = over(new ArchivePlace(folder).open());
         try {
-            heir.copyLatest(saved.tuning().get(Setting.RESTORE_COPY_BYTES));
+            heir.copyLatest(bytes);
         } catch (UncheckedIOException e) {
             throw new CommandException("what came before the backup cannot be copied: " + e.getMessage(), e);
         }

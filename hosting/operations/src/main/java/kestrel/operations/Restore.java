@@ -24,6 +24,7 @@ import kestrel.log.Segments;
 import kestrel.node.Node;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -240,7 +241,7 @@ public final class Restore {
 
     /** Fills the new history's archive with what came before the backup's logs, and returns where each then starts. */
     private List<Origin> inherit(ClusterFolder folder, List<Origin> origins) {
-        Disk archive = record.handTo(folder);
+        Disk archive = record.handTo(folder, saved.file().tuning().get(Setting.RESTORE_COPY_BYTES));
         return origins.stream().map(origin -> record.earliest(origin, archive)).toList();
     }
 

@@ -43,8 +43,9 @@ final class StandbySeed {
                 .map(standby::dataDir)
                 .filter(Files::exists)
                 .forEach(data -> Node.adopt(spec, standby.file().history(), new FolderDisk(data)));
+        // All of it, since the standby may not reach that archive, and must outlive it.
         var _ = new EarlierRecord(manifest, live.folder.file(), ArchivePlace.notedIn(FolderEdits.saved(copy)))
-                .handTo(standby);
+                .handTo(standby, Long.MAX_VALUE);
         ClusterFolder.deleteTree(copy);
         DurableFiles.syncTree(standby.path());
     }

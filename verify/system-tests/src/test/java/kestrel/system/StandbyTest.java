@@ -197,6 +197,24 @@ class StandbyTest {
         }
     }
 
+    @Test
+    void aNewStandbyHasTheWholeRecordInItsOwnArchive() {
+        try (TestCluster first = new TestCluster(
+                files.resolve("first"),
+                "--set=restore_copy_bytes=0",
+                "--set=funds_segment_bytes=4096",
+                "--set=snapshot_interval_ms=300")) {
+            first.upAndFund();
+            while (first.logOf("funds-0", "funds-0").start() < 20_000) {
+                first.trade(500);
+            }
+            init(first, files.resolve("second")).output();
+        }
+        assertThat(Invocation.in(files.resolve("second"), "archive").output()).doesNotContain("still needed");
+        assertThat(files.resolve("second/archive/funds-0/" + "0".repeat(20) + ".segment"))
+                .exists();
+    }
+
     private Invocation init(TestCluster live, Path out) {
         return live.run("standby init", "--out=" + out, "--witness=" + files.resolve(witness));
     }

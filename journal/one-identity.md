@@ -33,3 +33,8 @@ The plan was to use no clock at all, and that last check does. No number relates
 - A WebSocket no longer dates resends to place them around a timer's firing. A retry cannot act, so it neither meets nor lifts the fence.
 - One kind of mark is left, for an order that its cancel has missed. It leaves no trace when it is dropped, as a later retry is `not_received` either way.
 - `EarlierResendNotes` keeps 0.5.0's two tables, only so that its logs replay to the state in its snapshots.
+
+## What stayed
+
+- `CopyClock`, which gives a FIX resend that bound.
+- `Request` is still one class. Its public fields are the Java client's API, so splitting it into terms, identity and decision would break programs and give them nothing.

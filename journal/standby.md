@@ -36,11 +36,29 @@ Only the funds members know that they are a standby. They give their site's proc
 
 ## Checks
 
-`sim --sites` plays planned and forced promotions, a detach against a promotion, and the loss of the witness and then the standby. Its first 300 seeds found nothing, which proved little until six planted bugs were each caught within 60 seeds:
+`sim --sites` plays planned and forced promotions, a detach against a promotion, and the loss of the witness and then the standby. Its first 1,300 seeds found nothing, which proved little until six planted bugs were each caught within 60 seeds:
 no wait for the lease, a clock that sleeps, one member's grant, an unmounted witness, a transfer that does not wait, and a detach without the witness.
 
 On real processes, on a crowded host, at 3,000 requests a second: a planned switch left a gap of 452 ms, and 462 ms through all four APIs, with the whole record checked. A forced promotion took cancels after 14 s.
 Of that, 11 s is the lease, and up to 3 s is making sure that the live site is silent. Through a proxy that added 60 ms there and back, at 30,000 a second with TLS, 61 samples of the lag had a median of 73 ms and a maximum of 132.
+
+On an idle host at 300,000 a second, in one run with both sites on it, the planned switch left a gap of 210 ms with no refusal, and the lag's p99 was 2.8 ms. Results took 1.08 ms at the median and 3.2 at the p99,
+against 0.74 and 2.2 for another build with no standby. That misses the aim of a tenth more, though the two sites shared one disk and its cores. The standby has since taken entries every 10 ms, and not every 2. That gain was not measured.
+
+## Several partitions
+
+Built and checked, but not in the tree, since it rests on the order log's switch: commit `7745b1fe`, on the branch `standby-partitions`. About 300 seeds passed, half of them with several partitions, and so did both chaos scenarios with two.
+
+The standby copies K + 1 logs that end at different times, and must be promoted at a consistent cut.
+
+| Option | Why not, or why |
+|---|---|
+| Each log takes an entry only once all that it rests on is here | A batch rests on results, and those on batches. The standby would repeat every one of the live site's waits, and could hardly catch up |
+| All logs up to one stamp | An idle partition holds the stamp back, and the groups would have to agree on the last one |
+| Only the order log waits: it takes an entry once its batch is on two disks. A partition commits what is ordered | Chosen. The order log's end is always a cut. It elects its leader first, and each partition then drops what that log lacks |
+
+Partition 0's members grant every lease, so there is one wait. The standby counts as attached only once every partition has logged that, since one that is cut off would go on with no lease.
+In a planned switch the other partitions stop first, and partition 0 hands over once all that they logged is ordered.
 
 ## Wrong guesses
 

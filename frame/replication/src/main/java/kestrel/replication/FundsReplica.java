@@ -29,6 +29,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.PromotionNotice;
 import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteSpec;
@@ -51,6 +52,7 @@ public final class FundsReplica extends Replica {
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final SitePlanner sitePlanner;
+    private final @Nullable PromotionNotice promotionNotice;
 
     /** Null unless its site is a standby that has not been promoted. */
     private @Nullable StandbyMember standby;
@@ -89,6 +91,8 @@ public final class FundsReplica extends Replica {
         standby = site.standby() == null || partition > 0
                 ? null
                 : new StandbyMember(group, site, store, census, new StandbyFrame(this));
+        SiteSpec.Standby follower = standby == null ? null : site.standby();
+        promotionNotice = follower == null ? null : new PromotionNotice(group, follower);
         serveSites(host.mesh());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
             if (sequencer != null) {
@@ -163,6 +167,9 @@ public final class FundsReplica extends Replica {
     @Override
     void tick(long nowNanos) {
         oldCluster.step(nowNanos);
+        if (promotionNotice != null && standby == null) {
+            promotionNotice.step(nowNanos);
+        }
         tendSplit(nowNanos);
         if (sequencer != null && owesHandover(Objects.requireNonNull(state))) {
             stopLeading();

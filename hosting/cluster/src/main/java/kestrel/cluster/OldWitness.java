@@ -18,40 +18,45 @@ public final class OldWitness {
 
     private OldWitness() {}
 
-    /** Notes it, if the old venue had one and it can be reached. */
     public static void note(ClusterFolder restored, Sites old) {
         if (!old.hasStandby()) {
             return;
         }
         Path file = restored.credentialFile(CREDENTIAL);
         try {
-            if (open(restored, old.witness(), old.pairing()).hasPromoted()) {
-                Progress.say(
-                        "the old venue has moved to its standby site, so this one will not open while that may run");
-            }
-            String toml = "version = %s\npairing = \"%016x\"\nwitness = \"%s\"\n"
-                    .formatted(TomlFile.VERSION, old.pairing(), old.witness());
-            DurableFiles.write(file, toml, DurableFiles.PRIVATE);
-        } catch (UncheckedIOException e) {
-            Progress.say("the old venue's witness cannot be read (" + e.getMessage()
-                    + "), so only you can keep its standby site from trading");
+            DurableFiles.write(
+                    file,
+                    """
+                    version = %s
+                    pairing = "%016x"
+                    witness = "%s"
+                    handed_over = %s
+                    """.formatted(
+                            TomlFile.VERSION, old.pairing(), old.witness(), old.stage() == Sites.Stage.HANDED_OVER),
+                    DurableFiles.PRIVATE);
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
+        Progress.say("the old venue had a standby site, so this one opens only once the witness " + old.witness()
+                + " shows that that was not promoted");
     }
 
     /** Returns once neither old site can be promoted or renew a lease. Throws if that cannot be. */
     static void tell(ClusterFolder restored) {
         Path file = restored.credentialFile(CREDENTIAL);
-        if (Files.exists(file)
-                && !TomlFile.read(
-                                file,
-                                toml -> open(
-                                        restored,
-                                        toml.text("witness"),
-                                        HexFormat.fromHexDigitsToLong(toml.text("pairing"))))
-                        .endBothSites()) {
-            throw new CommandException("it has moved to its standby site, which no notice reaches");
+        if (Files.notExists(file)) {
+            return;
+        }
+        TomlFile noted = TomlFile.read(file, toml -> toml);
+        try {
+            if (noted.flag("handed_over")
+                    || !open(restored, noted.text("witness"), HexFormat.fromHexDigitsToLong(noted.text("pairing")))
+                            .endBothSites()) {
+                throw new CommandException("it has moved to its standby site, which no notice reaches");
+            }
+        } catch (UncheckedIOException e) {
+            throw new CommandException(
+                    "its witness " + noted.text("witness") + " cannot be reached: " + e.getMessage(), e);
         }
     }
 

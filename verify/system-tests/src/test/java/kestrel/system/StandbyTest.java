@@ -14,6 +14,8 @@ import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import kestrel.platform.Address;
+import kestrel.platform.Disk;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -180,6 +182,30 @@ class StandbyTest {
                 second.succeed("down");
                 first.handle.processes().resume(first.folder.names());
                 TestCluster.await(() -> first.succeed("status").contains("confirms nothing more"));
+            }
+        }
+    }
+
+    @Test
+    void noRestoreOpensBesideAStandbyThatWasPromotedWhileTheWitnessWasAway() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("backup", "--to=" + files.resolve("backup"));
+                Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"))
+                        .output();
+                Files.move(files.resolve(witness), files.resolve("away"));
+                second.succeed("standby promote");
+                first.succeed("down");
+                try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
+                    restored.succeed("up");
+                    assertThat(restored.run("venue open").err()).contains("cannot be reached");
+
+                    Disk back = new FolderDisk(Files.move(files.resolve("away"), files.resolve(witness)));
+                    TestCluster.await(() ->
+                            back.list(back.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
+                    assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
+                }
             }
         }
     }

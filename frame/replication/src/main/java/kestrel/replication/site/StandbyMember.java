@@ -98,10 +98,7 @@ public final class StandbyMember {
         if (isPromoted(log, nowNanos)) {
             stopCopying();
             derivation.close();
-            if (sites.stage() == Sites.Stage.HANDED_OVER && sites.pairing() == spec.pairing()) {
-                // Nothing waits for this. It keeps a restore of the old site from opening beside this one.
-                witness.settle(sites.attachment(), Verdict.PROMOTED, _ -> {});
-            }
+
             followed.close();
             peers.tell(StandbyPeers.Word.JOINED, nowNanos);
             return true;

@@ -26,6 +26,8 @@ public final class WitnessFiles {
     /** After every real attachment. */
     private static final long LAST = 999_999_999_999_999_999L;
 
+    static final long AFTER_PROMOTION = LAST - 1;
+
     enum Verdict {
         NONE,
         DETACHED,

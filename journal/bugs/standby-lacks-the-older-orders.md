@@ -7,5 +7,6 @@
 **Cause.** `standby init` copied only the latest 256 MiB, as a restore does, and left the rest to processes that need not be able to reach it.
 
 **Fix.** It copies all of it. So it takes longer as the venue ages, as it already did for the ledger.
+And a list of closed orders, which had ended early in silence, now gives the time before which the archive lacks some; `OrderRecordTest` covers that.
 
 **Test.** `StandbyTest.aNewStandbyHasTheWholeRecordInItsOwnArchive`, which fails without the fix.

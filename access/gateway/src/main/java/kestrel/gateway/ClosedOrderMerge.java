@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import kestrel.history.Page;
+import kestrel.history.RequestSearch;
 import kestrel.history.Search;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.FillsMark;
@@ -73,11 +76,16 @@ final class ClosedOrderMerge {
     /** Those of one stamp keep the order of their shards, so a count says how many of them a page has given. */
     private Reply merge() {
         long floor = pages.values().stream().mapToLong(Page::next).max().orElse(Page.END);
-        List<Page.Found> all = pages.values().stream()
+        Map<Boolean, List<Page.Found>> areGaps = pages.values().stream()
                 .flatMap(page -> page.entries().stream())
                 .filter(entry -> entry.stamp() >= floor)
                 .sorted(Comparator.comparingLong(entry -> -entry.stamp()))
-                .toList();
+                .collect(Collectors.partitioningBy(RequestSearch::isGap));
+        List<Page.Found> all = Objects.requireNonNull(areGaps.get(false));
+        long gapEnd = Objects.requireNonNull(areGaps.get(true)).stream()
+                .mapToLong(Page.Found::stamp)
+                .max()
+                .orElse(0);
         int first = Math.min(call.from().skipped(), all.size());
         int end = Math.min(first + call.limit(), all.size());
         FillsMark next = floor == Page.END ? null : new FillsMark(floor - 1, 0);
@@ -91,6 +99,6 @@ final class ClosedOrderMerge {
         List<ClosedOrder> rows = all.subList(first, end).stream()
                 .map(entry -> ClosedOrder.read(entry.read()))
                 .toList();
-        return new AccountReply.ClosedOrders(call.callId(), rows, next);
+        return new AccountReply.ClosedOrders(call.callId(), rows, Stamp.micros(gapEnd), next);
     }
 }

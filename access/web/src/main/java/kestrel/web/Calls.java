@@ -208,6 +208,9 @@ final class Calls {
                 out.endObject();
             }
             out.endArray();
+            if (page.missingBeforeMicros() > 0) {
+                out.number("missing_before_us", page.missingBeforeMicros());
+            }
             if (page.next() != null) {
                 out.text("next_page", text(page.next()));
             }

@@ -1,5 +1,7 @@
 package kestrel.cli.read;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
@@ -67,6 +69,7 @@ public final class OrdersCommand implements Runnable {
         int pair = which.pair == null
                 ? Request.ALL_PAIRS
                 : Arguments.pair(listing, which.pair).id();
+        long missingBefore = 0;
         try (CsvOutput out = CsvOutput.toStandardOutput(CLOSED_HEADER).withProgress(new Progress("orders", 0))) {
             for (FillsMark from = FillsMark.NEWEST; from != null; ) {
                 AccountReply.ClosedOrders page =
@@ -85,7 +88,12 @@ public final class OrdersCommand implements Runnable {
                     (order.label().isEmpty() ? out.empty() : out.anyText(order.label())).endRow();
                 }
                 from = page.next();
+                missingBefore = Math.max(missingBefore, page.missingBeforeMicros());
             }
+        }
+        if (missingBefore > 0) {
+            Progress.say("the archive does not have all orders that closed before "
+                    + Instant.EPOCH.plus(missingBefore, ChronoUnit.MICROS));
         }
     }
 

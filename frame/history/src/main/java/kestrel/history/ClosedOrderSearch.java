@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import kestrel.log.Entry;
 import kestrel.protocol.ClosedOrder;
@@ -40,6 +41,9 @@ final class ClosedOrderSearch {
 
     private @Nullable OrderEvent laterReplace;
     private boolean isFull;
+    /** The first stamp after what this page has passed over, or zero. */
+    private long gapEnd;
+
     private long readBytes;
 
     ClosedOrderSearch(Search search, LogFiles log, OrderIndex index, Lacks lacks) {
@@ -54,7 +58,7 @@ final class ClosedOrderSearch {
         long newest = search.fromStamp() >= search.toStamp() ? log.end() : log.seek(0, search.fromStamp());
         // A file that cannot be read leads the seeking to stop early.
         for (long later : starts.tailSet(newest, false)) {
-            if (startsTooLate(later)) {
+            if (stampAt(later).orElse(0) > search.fromStamp()) {
                 break;
             }
             newest = later;
@@ -66,16 +70,25 @@ final class ClosedOrderSearch {
             searchBack(start, Objects.requireNonNullElse(starts.higher(start), log.end()));
         }
         if ((!isFull || !withoutTerms.isEmpty()) && log.end() > 0 && !starts.contains(0L)) {
-            lacks.add(0, log);
+            passOver(0, log.end());
         }
         return page();
     }
 
-    private boolean startsTooLate(long start) {
+    private long passOver(long position, long end) {
+        lacks.add(position, log);
+        long next = log.fileAfter(position).orElse(end);
+        if (!isFull) {
+            gapEnd = Math.max(gapEnd, stampAt(next).orElse(search.toStamp()));
+        }
+        return next;
+    }
+
+    private OptionalLong stampAt(long position) {
         try {
-            return log.at(start, LedgerSearch.PROBE_BYTES).stamp() > search.fromStamp();
+            return OptionalLong.of(log.at(position, LedgerSearch.PROBE_BYTES).stamp());
         } catch (LogFiles.Unreadable _) {
-            return false;
+            return OptionalLong.empty();
         }
     }
 
@@ -97,6 +110,9 @@ final class ClosedOrderSearch {
                             order.label())
                     .write(out);
             entries.add(new Page.Found(closed.stamp, out));
+        }
+        if (gapEnd > 0) {
+            entries.add(new Page.Found(gapEnd, new Encoder(0)));
         }
         return new Page(entries, Map.of(), !isFull, isFull ? floor : 0);
     }
@@ -145,8 +161,7 @@ final class ClosedOrderSearch {
                 readBytes += entry.end() - position;
                 position = entry.end();
             } catch (LogFiles.Unreadable _) {
-                lacks.add(position, log);
-                position = log.fileAfter(position).orElse(end);
+                position = passOver(position, end);
             }
         }
     }

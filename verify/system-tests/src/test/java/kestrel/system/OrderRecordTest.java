@@ -47,12 +47,17 @@ class OrderRecordTest {
             assertThat(history(cluster, 900001).output())
                     .startsWith(whenNew.getFirst())
                     .contains(",ioc,3,1,");
+            assertThat(cluster.run("orders", "--closed", "--account=1").err()).doesNotContain("does not have all");
             assertThat(history(cluster, 900009).err()).contains("has no order 900009");
 
             cluster.succeed("down");
             deleteFunds(cluster, logged);
             deleteShardLogs(cluster);
             cluster.succeed("up");
+            // It fails until each twin has learnt that the other has no more.
+            TestCluster.await(() -> cluster.run("orders", "--closed", "--account=1")
+                    .err()
+                    .contains("does not have all orders that closed before 20"));
             Invocation traded = history(cluster, 900003);
             assertThat(traded.output()).contains(",terms,", ",fill,");
             assertThat(traded.err()).contains("does not have all requests before");

@@ -59,18 +59,30 @@ public sealed interface AccountReply extends Reply {
         }
     }
 
-    /** A page, which may be short without being the last. Older ones go on from {@code next}, unless that is null. */
+    /**
+     * A page, which may be short without being the last. Older ones go on from {@code next}, unless that is null.
+     *
+     * @param missingBeforeMicros unless it is zero, the archive lacks some of what came before then, as when it has expired
+     */
     record ClosedOrders(
-            long callId, List<ClosedOrder> rows, @Nullable FillsMark next) implements AccountReply {
+            long callId,
+            List<ClosedOrder> rows,
+            long missingBeforeMicros,
+            @Nullable FillsMark next) implements AccountReply {
         static final int TYPE = 24;
 
         static ClosedOrders read(Decoder in) {
-            return new ClosedOrders(in.varint(), in.list(ClosedOrder::read), in.flag() ? FillsMark.read(in) : null);
+            return new ClosedOrders(
+                    in.varint(), in.list(ClosedOrder::read), in.varint(), in.flag() ? FillsMark.read(in) : null);
         }
 
         @Override
         public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).list(rows, ClosedOrder::write).flag(next != null);
+            out.u8(TYPE)
+                    .varint(callId)
+                    .list(rows, ClosedOrder::write)
+                    .varint(missingBeforeMicros)
+                    .flag(next != null);
             if (next != null) {
                 next.write(out);
             }

@@ -51,8 +51,14 @@ Forty ExecutionReports for each quote would cost more than the replaces did. One
 
 `sim --quotes` is an option so that plain seeds keep their stories. It sends no limit across pairs, which the checker does not know. The plain book and funds' random trading do, and 150 seeds with such limits and without the checker passed the audit.
 
+## Cost
+
+The target was that a new ladder of 20 levels costs at most a third of 20 replaces, and the aim a tenth. [Measured](../docs/benchmarks.md#a-ladder), it is 0.27 at full speed, and 0.82 at 15,000 ladders a second.
+At that rate both cost several times as much for each ladder, so most of the time probably goes on waking and syncing for small batches, which a quote does not save. [Reusing a ladder's orders](level-pages.md#fewer-look-ups) came after that run.
+
 ## Wrong guesses
 
 - A ladder travels among a request's options, and `Request.with` replaced those whole. So `send` turned every quote into a pull, as any program would that set a deadline. Every test below the command passed. It now keeps them.
 - An entry that was cut short for its pulls had not spent its budget, so the shard went on with the request inside the same entry. The test that cuts every step short found it.
 - FIX reported every ending of a level as Canceled, even `filled`, right after the fill. The test waited for the messages that it expected and skipped the rest. A user's script that counted them found it.
+- A MassQuote's limit by value went only with the first symbol of each quote asset, to save requests. If that symbol's shard was down, the other ladders stood with no limit. It now goes with each.

@@ -2,11 +2,9 @@ package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import kestrel.client.Amount;
 import kestrel.client.LadderReader;
 import kestrel.client.Markets;
@@ -50,7 +48,7 @@ final class QuoteMessage {
     /** Each symbol's quote, after its protect if the message sets the protection. */
     List<Part> parts(Ticket ticket) {
         List<Part> parts = new ArrayList<>();
-        Set<Integer> limitedAssets = new HashSet<>();
+        
         ladders.forEach((symbol, ladder) -> {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
             if (message.has(Kestrel.PROTECTION_QUANTITY)
@@ -67,9 +65,8 @@ final class QuoteMessage {
                 Reason fault = new TermsReader().read(protect, new Limit(message), markets);
                 if (fault != null) { // The maker did not mean to quote unprotected.
                     Quotes.fail(quote, fault);
-                } else if (!message.has(Kestrel.PROTECTION_VALUE)
-                        || (quote.pair >= 0
-                                && limitedAssets.add(markets.pair(quote.pair).quote()))) {
+                } else {
+// A limit by value goes with every symbol too, since any one of them may be refused.
                     parts.add(new Part(symbol, protect));
                 }
             }

@@ -48,7 +48,7 @@ final class QuoteMessage {
     /** Each symbol's quote, after its protect if the message sets the protection. */
     List<Part> parts(Ticket ticket) {
         List<Part> parts = new ArrayList<>();
-        
+
         ladders.forEach((symbol, ladder) -> {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
             if (message.has(Kestrel.PROTECTION_QUANTITY)
@@ -66,7 +66,7 @@ final class QuoteMessage {
                 if (fault != null) { // The maker did not mean to quote unprotected.
                     Quotes.fail(quote, fault);
                 } else {
-// A limit by value goes with every symbol too, since any one of them may be refused.
+                    // A limit by value goes with every symbol too, since any one of them may be refused.
                     parts.add(new Part(symbol, protect));
                 }
             }

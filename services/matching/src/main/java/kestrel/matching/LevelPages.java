@@ -59,7 +59,7 @@ final class LevelPages {
 
     /** The page that spans the rank, if any. */
     int find(int ladder, long rank) {
-        int place = ((ladder * 0x9E37_79B9 >>> -RECENT_BITS) + (int) (rank >> TICK_BITS)) & (recent.length - 1);
+        int place = (((ladder * 0x9E37_79B9) >>> -RECENT_BITS) + (int) (rank >> TICK_BITS)) & (recent.length - 1);
         int page = pages.find(ladder, startOf(rank), recent[place]);
         if (page != NONE) {
             recent[place] = (short) page;

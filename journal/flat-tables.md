@@ -91,6 +91,7 @@ On a crowded host, where a ratio is good to about 4%:
 | Varints a word at a time, by shifts | 1.02, 1.03, 1.02 | Commit d978b315 |
 | The same by `Long.compress` and `expand` | 0.96, 1.00, 0.96 | Commit 3033af69. Decoding feedback took 0.88. On the idle host the leader took 0.98. Not kept, since those are long loops in quickly compiled code and on processors that lack the instructions |
 | Funds' own copies of the pairs, side by side | 1.01, 1.01 | The first rig had made this look worth 10% |
+| Guessing a market maker's slot among the stakes; always fetching that table | 1.05, 1.05; 1.02, 1.00 | On the first part of `crash`, and not on the default traffic |
 | One short loop for each line of a row, in the lookahead | 1.00, 0.99, 1.00 | |
 
 ## Wrong guesses

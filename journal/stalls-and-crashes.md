@@ -53,13 +53,48 @@ One *idle* run each, with no refusal or violation. Times in ms:
 **Only *wait* was kept,** on the evidence of one pair of runs. It was not timed without the other two. *Wider* weakens what protects other keys, and showed no gain. *Apart* leaves the decider idle between rounds, and had both the best run and the worst undisturbed one. Both are in `2cf6790b`.
 With all three, `chaos giant-sweep` had waits of 60, 88 and 50 ms on another shard, the same shard and a read, against 46, 90 and 36, in the two disturbed runs.
 
-The build that was kept had [three runs](../docs/benchmarks.md#an-uncross-and-a-panic) at `ac78996d`. The result's p99 was 345, 58 and 56 ms, and the cancels' 344, 56 and 52, while other tenants took 73, 25 and 8 s of processor time.
+The build that was kept had three runs at `ac78996d`. The result's p99 was 345, 58 and 56 ms, and the cancels' 344, 56 and 52, while other tenants took 73, 25 and 8 s of processor time.
 0.5.0 cannot run this workload, so there is nothing to compare them with.
 
-**The target, 30 ms and 10 for cancels, is missed.** What stands in its way:
+**The target, 30 ms and 10 for cancels, was missed.** What stood in its way:
 
 - The decider is nearly full during the crash, so any hiccup makes a queue. Past 512 KiB that counts as a flood, results get two to six times the requests' share, and the queue lasts. That probably explains the run at 293 ms. Cheaper trades in funds come first.
 - The busiest pair has a fifth of the requests, and they wait on their shard behind its 20,000 trades. Smaller entries would need a new rule.
 - A connection's results are in one stream, so a quiet pair's wait behind a wave's fills. The sender itself was 6 to 42 ms late at the p99.
 
 **A wrong start.** The workload first had accounts bid on pairs that they did not hold. Each fill then opened a balance, which took 16% of the decider.
+
+## The crash, a second time
+
+Three changes, again switched in one commit (`c11dded7`, on the branch `measure/crash-rounds`):
+
+- **Merged.** A taker's successive fills at one price are one change in funds. The records' format is the same, so nothing changes for a follower or an old log.
+- **Apart.** Waiting requests are sealed before an entry of over 16 KiB is decoded, and nothing is queued behind such a round until requests can use their share. So a request waits for one long entry, and not for several.
+  Also, only a queue that stays over 512 KiB for half a second counts as a flood, so one hiccup no longer hands the decider to the results.
+- **Shared.** A key's small takers may use the window of its large ones. A wave has up to 160,000 trades, in orders that each count as small, and their window held 100,000. Unlike *wider*, this leaves a key's total as it was.
+
+One run a row, while other tenants took 1 to 7 s of processor time, with no refusal or violation. Times in ms:
+
+| Changes | Result p50 / p99 / p99.9 | Cancels' p99 | Longest gap | At the p99: deciding, committing, matching, reporting | Send lag's p99 |
+|---|---|---|---|---|---|
+| None | 1.9 / 63 / 118 | 61 | 122 | 14, 4, 24, 6 | 41 |
+| Merged, shared | 1.3 / 57 / 93 | 54 | 130 | 14, 3, 30, 11 | 28 |
+| Merged, apart | 1.7 / 62 / 96 | 59 | 127 | 11, 1, 34, 10 | 33 |
+| All | 1.0 / 41 / 72 | 39 | 87 | 2, 1, 26, 10 | 11 |
+| All | 1.3 / 52 / 82 | 50 | 115 | 5, 1, 33, 16 | 28 |
+
+All three were kept. Neither *apart* nor *shared* gained much without the other, probably since each leaves the other's wait. The send lag varied as much as the results did, so the fall in deciding is the better evidence.
+*Merged* was timed alone only in `time-machines crash`, on a crowded host: while the selling lasts, feedback took 0.84 of its time, the leader 0.90 and a follower 0.97, each good to 5 or 10%.
+
+After those runs, *apart* was turned off in a flood and on a slow link, and a `fok` was kept to its own window. On a host at seven times its cores, one run with all three had a queue of 8 MB, and one without under 1 MB.
+Their effect at saturation, and on `chaos giant-sweep`, was not timed.
+
+**The target is still missed, and funds is not the largest part.** A request at the p99 spends 26 to 33 ms in matching and 10 to 16 ms in reporting, and the sender is 11 to 28 ms late.
+The busiest pair has a fifth of the requests and some 20,000 trades of a wave. Its cancels keep their place behind those, which take 10 ms at the 0.5 µs each that a crowded host measured.
+
+| Tried, on a crowded host | Result |
+|---|---|
+| A sweep fetches its makers ahead, through several levels' queues at once (`2610b85f`, on the branch `sweep-prefetch`) | The same bytes. 1,000 of 15,000 bids took 517 to 585 ns a trade, against 652 to 682. But 4,000 of 300,000 took 570 to 661, against 519 to 643, and that book makes the tail. Not kept. Its profile still had misses in the removal, so 4,096 orders are probably too many to fetch at once |
+| Dividing an entry between batches | Not built. A batch would have to log a place within an entry, and reads and the audit take funds to be between entries |
+
+Half of feedback's time in a crash is its loads: 23% rows, 12% buckets, 6% credits and 4% stakes. The ledger's postings fetch the same two balances again, some milliseconds later.

@@ -39,6 +39,7 @@ final class Matcher {
 
     private final PairRegistry pairs;
     private final Books books;
+    private final SweepPrefetch ahead;
     private final Extras extras;
     private final PriceLimits limits;
     private final Breakers breakers;
@@ -98,6 +99,7 @@ final class Matcher {
         this.budget = budget;
         this.pairs = pairs;
         this.books = books;
+        ahead = new SweepPrefetch(books);
         this.extras = extras;
         this.limits = limits;
         this.breakers = breakers;
@@ -361,6 +363,7 @@ final class Matcher {
      */
     private void sweep(Pair pair, Request request, boolean watchesExpiries) {
         Side side = request.side;
+        long lotsBefore = openLots;
         for (int makers = 0; openLots > 0; makers++) {
             int maker = books.front(pair.id(), side.opposite(), limit);
             long lots = maker == NONE ? 0 : Math.min(openLots, books.open(maker));
@@ -377,6 +380,9 @@ final class Matcher {
             if (budget.isEnoughForOne(makers)) {
                 cutShort = true;
                 return;
+            }
+            if (SweepPrefetch.isDue(makers)) {
+                ahead.fetch(maker, makers, lotsBefore - openLots, openLots);
             }
             boolean own = books.account(maker) == request.account;
             if (!countMaker(own) || (watchesExpiries && extras.isDue(books, maker, nowMicros))) {

@@ -92,9 +92,15 @@ Their effect at saturation, and on `chaos giant-sweep`, was not timed.
 **The target is still missed, and funds is not the largest part.** A request at the p99 spends 26 to 33 ms in matching and 10 to 16 ms in reporting, and the sender is 11 to 28 ms late.
 The busiest pair has a fifth of the requests and some 20,000 trades of a wave. Its cancels keep their place behind those, which take 10 ms at the 0.5 µs each that a crowded host measured.
 
-| Tried, on a crowded host | Result |
-|---|---|
-| A sweep fetches its makers ahead, through several levels' queues at once (`2610b85f`, on the branch `sweep-prefetch`) | The same bytes. 1,000 of 15,000 bids took 517 to 585 ns a trade, against 652 to 682. But 4,000 of 300,000 took 570 to 661, against 519 to 643, and that book makes the tail. Not kept. Its profile still had misses in the removal, so 4,096 orders are probably too many to fetch at once |
-| Dividing an entry between batches | Not built. A batch would have to log a place within an entry, and reads and the audit take funds to be between entries |
+So a sweep now fetches its makers ahead, through several levels' queues at once (`SweepPrefetch`). One shard alone, on a crowded host and with a cold cache, wrote the same bytes with it. It was not timed in a cluster.
+
+| A market sell against bids at 300 prices | Median ns a trade: without, with | Pairs of runs that it won |
+|---|---|---|
+| 1,000 of 15,000 | 653, 518 | 6 of 6 |
+| 4,000 of 300,000 | 551, 480 | 9 of 15 |
+
+The first three pairs on the large book showed no gain, and it was nearly dropped. Its levels are so long that only a few queues can be walked together. Fetching 256 makers at a time was no better.
+
+Dividing an entry between funds' batches was not built. A batch would have to log a place within an entry, and reads and the audit take funds to be between entries.
 
 Half of feedback's time in a crash is its loads: 23% rows, 12% buckets, 6% credits and 4% stakes. The ledger's postings fetch the same two balances again, some milliseconds later.

@@ -3,7 +3,7 @@
 **Decision: A, an order log.** It is chosen for isolation, and not for speed. On small machines B was not clearly ahead, and it is the larger change. At ten partitions A's worst median was 19 ms, against 26 for today's shape at the
 same pace of links and 41 as released. At three it gains nothing, and on one host it costs about 1.4 ms. [The timings](#the-timings) are at the end.
 
-Statements about today's code were checked in 0.5.0 (`c11d53da`). Nothing below is built in the product yet.
+Statements about today's code were checked in 0.5.0 (`c11d53da`). [Building it](#building-it) says what is built, and where that departs from this plan.
 
 ## The problem
 
@@ -268,3 +268,41 @@ pace its sources' links first, since its work is packets.
 - That one committed input would bring ten partitions near one's 6 to 8 ms. Each matching process still writes to every gateway and every funds leader, and neither design changes that.
 - That new stamps would break `Feedback.isDue`. A leader need only pass a waiting result's stamp.
 - That a dead partition's missing `RESUME` strands others' requests. By reading, it does not.
+
+## A pace that follows the load
+
+The question, written before any machine was borrowed: **with ten partitions on machines of 4 cores, does a pace that slows only as a process's loop gets busy lower the median at 2 million a second, and still carry 4 million?**
+Loopback is never paced, so one host cannot say. It takes a machine for each of the 52 processes, 10 generators and a checker.
+
+**It is not answered.** The machines were borrowed before the way to give them the build had been tried, and went back unused, after about 15 core-hours.
+
+So the change rests on the timings above alone. A process whose loop uses under 60% of a core writes as for two partitions, which gave 20 ms where the released pace gave 41.
+From there to 85% it slows to the released pace, which carried 6 million a second. The number of partitions now sets only that slowest pace, so a venue of one is unchanged.
+The two thresholds are guesses. A process judges by its own load, and the one that its packets burden is the reader, so the highest rate must be timed again.
+
+## Building it
+
+The main line has steps 1 to 3, where only the simulator can make an order group, and the spreading of leaders. The branch `order-log` has the rest, with the switch of step 6 and its manual page.
+It was whole too late for a full test run and an independent tester, so it waits. Nothing of it has been timed.
+
+| The plan | What was built | Why |
+|---|---|---|
+| `Role.ORDER` | Funds members whose partition is `ClusterSpec.ORDER` | Replacing a member, leases, readiness and the fence then work unchanged |
+| Receipts in a lane | A message from the order log's leader | A receipt states what has committed, so it needs no stream, cursor or pin |
+| New venues start on the order log | Every venue hands over, a new one just after its first entry | One path, which every simulation takes. The venue records nothing: a lane's snapshot has cursors that say "handed over" |
+| Lanes keep their pins until they are past the handover | The order log pins a partition at zero until every twin's pin on the order log has moved | A partition has one consumer |
+| Tools write the order log's first entry | Only `init` does. Otherwise its members do, while partition 0's leader says that it has not handed over | A new host gets no data, and an upgraded one has no tool run for it |
+| A pending split is refused | A handover says how many logs the lanes merge, and the first fork is itself a handover | No state in between needs a rule |
+| `GUARD` goes to every shard, which ends orders as they are met | It goes to the order log, which names the due accounts. A shard then searches its books once | No order pays for it, and market data shows no order that cannot trade |
+| `AWAY` after two failure timeouts, and a wait after a cold start | After a second, and no wait | A failover never reaches it, and after a cold start the timers would fire anyway |
+| New outcomes | The existing `stale` and `disconnect` | Every API already has them |
+| An absent partition's quotes end at once; shards hold orders to the pair's state; operators' commands and ledger reads pass an absent partition | Not built | Quotes end only with a timer. The audit keeps its 2 s for a halt |
+| Rotating the election's tie | A leader hands over once its zone has had two more leaders than another for 10 s | A tie is broken only once, and a lost zone would stay without leaders |
+
+The first simulations passed 118 seeds of 120. In both others the simulator had damaged all three disks of an order group that it did not yet count. Real processes found more:
+
+- **The records for the order log broke `history` and `inspect`**, which read every lane of a batch. That slice now begins with a byte that makes other readers find it empty.
+- **The audit needs a partition's snapshot from before its last ordered batch.** Having every survey lift the stamps gave a quiet venue new entries, so new snapshots, which overtook the audit. It now cuts at the order log's end and writes nothing.
+- **A `sync` asked every partition**, so a FIX session of healthy accounts got no answer to a TestRequest. While its gateway lacks something, a client now asks only the partitions of its accounts.
+
+Wrong guess: that a restore is whole only up to the shortest partition's archive. With isolation, a partition that was away for an hour would have cost the others that hour. It is whole as far as the archives have the order log's batches.

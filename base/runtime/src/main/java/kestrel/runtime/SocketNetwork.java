@@ -14,6 +14,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +79,8 @@ final class SocketNetwork implements Network {
     private final int maxHandshakes;
     private final List<SocketConnection> unflushed = new ArrayList<>();
     private final Map<Tls, Network> secured = new HashMap<>();
-    private final Pacer pacer = new Pacer();
+    private final Pacer pacer =
+            new Pacer(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     private final Resolver resolver;
     private long noteAtNanos;
 

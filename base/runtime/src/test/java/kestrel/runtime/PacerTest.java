@@ -10,7 +10,10 @@ class PacerTest {
     private static final long SECOND = 1_000_000_000;
     private static final long GAP = Pacer.leastGapNanos(1_200_000);
 
-    private final Pacer pacer = new Pacer();
+    private double load = 1;
+    private long workedNanos;
+    private long lastNanos;
+    private final Pacer pacer = new Pacer(() -> workedNanos);
 
     @Test
     void aFastNetworkIsNotPacedAndAFarPeerNoMoreThanASlowNetwork() {
@@ -28,11 +31,13 @@ class PacerTest {
     }
 
     @Test
-    void aClusterOfTenPartitionsWritesAQuarterAsOften() {
+    void withTenPartitionsOnlyABusyProcessWritesAQuarterAsOften() {
         long usual = writesInTheLaterSecond(10, 0);
         pacer.paceFor(10);
 
         assertThat(4 * writesInTheLaterSecond(10, 2 * SECOND)).isBetween(usual * 9 / 10, usual * 11 / 10);
+        load = 0.5;
+        assertThat(writesInTheLaterSecond(10, 4 * SECOND)).isBetween(usual * 7 / 10, usual * 8 / 10);
     }
 
     /** Links that always have something to send, for two seconds. */
@@ -44,6 +49,8 @@ class PacerTest {
         long writes = 0;
         for (long now = due.remove(); now < startNanos + 2 * SECOND; now = due.remove()) {
             writes += now >= startNanos + SECOND ? 1 : 0;
+            workedNanos += (long) (load * (now - lastNanos));
+            lastNanos = now;
             due.add(pacer.onWrite(now, GAP));
         }
         return writes;

@@ -27,7 +27,8 @@ final class SimProcess implements Platform, Network {
     private static final long LOOK_GAP_NANOS = 100_000_000;
     private static final long HEAP_BYTES = 25L << 30;
 
-    final Pacer pacer = new Pacer();
+    /** Simulated work takes no time, so it counts as fully loaded. */
+    final Pacer pacer = new Pacer(this::nanos);
 
     private final World world;
     private final Host host;

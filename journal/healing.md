@@ -24,6 +24,8 @@ Funds admits only what its smallest member could hold, so a spare also needs abo
 
 On the spare's own machine nothing moves. The member is started only if its log is gone, since an operator who stopped it may be working on its files.
 
+With the default settings, 5,000 accounts and 2,000 requests a second on one host, a member that was killed and wiped counted again after 68 s, with no refusal. Of that, 63 s is waiting.
+
 ## Not built
 
 Two members lost, and a survivor that goes on alone. It can show that it has everything only if one of the two was already out, and it has not restarted since. That case still needs `force-recover`.

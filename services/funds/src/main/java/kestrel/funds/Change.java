@@ -148,7 +148,9 @@ enum Change {
     /** Account, asset, the shard that has set the limit. */
     VALUE_LIMIT_ANSWERED(3),
     /** Account, asset, the value of a level's fill, its time. */
-    VALUE_COUNTED(4);
+    VALUE_COUNTED(4),
+    /** The key that has had an account quote a pair for the first time, in a table that is over half full. */
+    QUOTER_CHARGED(1);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -10,7 +10,7 @@ import kestrel.state.RecordTable;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Keeps one key from filling the table of orders, that of their notes, or the matching processes' room. The first half of each is open to all, and
+ * Keeps one key from filling the table of orders, that of their notes, that of quoters, or the matching processes' room. The first half of each is open to all, and
  * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
  * That would let a few keys fill it together, so the last part is shared out equally.
  */
@@ -31,6 +31,9 @@ final class OrderShares {
     /** What is charged to each key on each shard. No snapshot holds it, so a load must {@link #recount}. */
     private final Long2LongHashMap shardBytes = new Long2LongHashMap(0);
 
+    /** By key, how many quoters it has been charged for. Those stay for good. */
+    private final RecordTable quoters;
+
     private int keyCount = LEAST_KEYS;
 
     private final Orders orders;
@@ -39,6 +42,7 @@ final class OrderShares {
         this.orders = orders;
         keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
         owners = memory.addedIn(Rulebook.V0_3).newArray();
+        quoters = memory.addedIn(Rulebook.V0_6).newTable(1);
     }
 
     void setKeyCount(int count) {
@@ -55,6 +59,14 @@ final class OrderShares {
 
     boolean allowsNote(long keyTag, int size, int limit) {
         return !isCounted(size, limit) || allows(held(keyTag, NOTES), size, limit);
+    }
+
+    boolean allowsQuoter(long keyTag, int size, int limit) {
+        return !isCounted(size, limit) || allows(quoters.get(quoters.find(keyTag, 0), 0), size, limit);
+    }
+
+    void chargeQuoter(long keyTag) {
+        quoters.add(quoters.findOrInsert(keyTag, 0), 0, 1);
     }
 
     /** Of the matching process with these shards, where orders and notes share one room. */

@@ -47,7 +47,7 @@ final class QuoteAdmission {
         int quoter = quotes.quoters.find(request.account, request.pair);
         boolean isKnown = quoter != NONE || state.balances.findAccount(request.account) != NONE;
         boolean hasRoom =
-                quoter != NONE || quotes.quoters.size() < capacity.limits().openOrders() / ORDERS_PER_QUOTER;
+                quoter != NONE || state.shares.allowsQuoter(from.throttle.keyTag, quotes.quoters.size(), mostQuoters());
         if (request.cancels()) {
             return accept(from, isKnown && hasRoom && isNewest(request) ? request : Quotes.outdate(request));
         } else if (!isKnown) {
@@ -72,7 +72,7 @@ final class QuoteAdmission {
         FillLimits sums = quotes.values.sums;
         boolean isNew =
                 !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
-        if (isNew && (long) sums.size() * shards >= capacity.limits().openOrders() / ORDERS_PER_QUOTER) {
+        if (isNew && (long) sums.size() * shards >= mostQuoters()) {
             return admission.deny(from, protect, Reason.AT_CAPACITY);
         } else if (IntStream.range(0, shards)
                 .anyMatch(shard ->
@@ -125,6 +125,15 @@ final class QuoteAdmission {
     }
 
     private Verdict accept(Attachment from, Request request) {
-        return admission.accept(from, request, NONE);
+        int known = quotes.quoters.size();
+        Verdict accepted = admission.accept(from, request, NONE);
+        if (quotes.quoters.size() > known && OrderShares.isCounted(known, mostQuoters())) {
+            recorder.chargeQuoter(from.throttle.keyTag);
+        }
+        return accepted;
+    }
+
+    private int mostQuoters() {
+        return capacity.limits().openOrders() / ORDERS_PER_QUOTER;
     }
 }

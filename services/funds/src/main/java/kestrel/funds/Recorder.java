@@ -153,6 +153,11 @@ public final class Recorder {
         state.sessions.forget(session, upTo);
     }
 
+    void chargeQuoter(long keyTag) {
+        Change.QUOTER_CHARGED.start(body).varint(keyTag);
+        state.shares.chargeQuoter(keyTag);
+    }
+
     void charge(int order, long keyTag) {
         Change.ORDER_CHARGED.start(body).varint(order).varint(keyTag);
         state.charge(order, keyTag);

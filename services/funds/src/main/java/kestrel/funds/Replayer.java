@@ -259,6 +259,7 @@ final class Replayer {
             case TAPE_USED -> state.tapes.noteUse(count(), number(), number() != 0);
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
+            case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
             case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->

@@ -18,9 +18,15 @@ class QuoterShareTest extends Story {
 
     @Test
     void oneKeyLeavesRoomForOthersUnderAnyLeader() {
-        transfer("more", LongStream.range(10, 110).mapToObj(account -> new Row(account, USD, 1)).toArray(Row[]::new));
+        transfer(
+                "more",
+                LongStream.range(10, 110)
+                        .mapToObj(account -> new Row(account, USD, 1))
+                        .toArray(Row[]::new));
 
-        assertThat(answers(LongStream.range(10, 100).mapToObj(QuoterShareTest::protect).toArray(Request[]::new)))
+        assertThat(answers(LongStream.range(10, 100)
+                        .mapToObj(QuoterShareTest::protect)
+                        .toArray(Request[]::new)))
                 .filteredOn("locked 0"::equals)
                 .hasSize(56);
         group.failOver();

@@ -60,6 +60,9 @@ class AbsentPartitionReadTest extends FixScene {
     @Test
     void onlyTheAccountWhoseCancelWaitsToBeMatchedIsRefused() {
         fromDesk(new Request().limit(4, 44, 0, Side.BUY, TimeInForce.GTC, 9, 1));
+        // The desk waits only for the acknowledgement, and an order that is still unmatched would rightly hold up its
+        // account.
+        assertThat(read(client -> client.openOrders(4, 0)).resultNow().rows()).hasSize(1);
         stopPartition();
         ann.send(cancel("c", "22", 2));
         run(100);

@@ -50,6 +50,9 @@ class MonitoringTest {
                     OrderFile.COLUMNS + "\n0,1,new,9999,BTC-USD,sell,limit,gtc,100,9000000,\n");
             cluster.succeed("send", "--file=" + tooLarge);
             long trades = cluster.succeed("trades").lines().count() - 1;
+            // Only a venue that has a standby gives its figures.
+            cluster.succeed(
+                    "standby init", "--out=" + scratch.resolve("standby"), "--witness=" + scratch.resolve("witness"));
 
             StringBuilder all = new StringBuilder();
             for (String name : cluster.folder.names()) {

@@ -71,6 +71,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Settlement sees less](settlement-sees-less.md) | How does one thread settle for millions of requests a second? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
 | [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |
+| [Every hop, and the disk's tail](hops-and-the-disk.md) | Where does a request's time go, and what holds up a sync? |
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
 | [Partitions](partitions.md) | How can an absent partition hold up only its own accounts? |

@@ -12,7 +12,8 @@ final class GentleIo {
     private static final long MOST_CREDIT_NANOS = 250_000_000;
 
     /** The workers that copy, check and index logs while orders flow. */
-    private static final Set<String> THREADS = Set.of("archive", "log-reader", "ledger-index", "order-index", "checkpoints", "snapshots");
+    private static final Set<String> THREADS =
+            Set.of("archive", "log-reader", "ledger-index", "order-index", "checkpoints", "snapshots");
 
     private static final ThreadLocal<GentleIo> OWN = ThreadLocal.withInitial(
             () -> new GentleIo(THREADS.contains(Thread.currentThread().getName()), System.nanoTime()));

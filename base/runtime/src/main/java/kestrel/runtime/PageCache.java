@@ -53,7 +53,8 @@ final class PageCache {
      * that was already open is sure to report the error.
      */
     static boolean writeBack(Path file, long position, long length) {
-        return !fails(file, descriptor -> (int) Calls.WRITE_BACK.invokeExact(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
+        return !fails(file, descriptor ->
+                (int) Calls.WRITE_BACK.invokeExact(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
     }
 
     private static boolean fails(Path file, Call call) {

@@ -47,7 +47,8 @@ class GentleIoTest {
     }
 
     private static void asArchiver(Runnable task) {
-        CompletableFuture.runAsync(task, Thread.ofPlatform().name("archive")::start).join();
+        CompletableFuture.runAsync(task, Thread.ofPlatform().name("archive")::start)
+                .join();
     }
 
     private static boolean isCached(Path file, long position) throws IOException {

@@ -104,11 +104,12 @@ final class Uncross {
             writeStates(takerState, null);
             results.done(Subject.REQUEST, side, Outcome.FILLED, 0);
         }
-        if (trade.makerIsLevel) {
-            protection.onFill(trade.makerAccount, pair, trade, trade.uncrossMicros, false);
-        }
+        // Pulls come in the order in which their fills are reported.
         if (trade.takerIsLevel) {
             protection.onFill(later.account, pair, trade, trade.uncrossMicros, false);
+        }
+        if (trade.makerIsLevel) {
+            protection.onFill(trade.makerAccount, pair, trade, trade.uncrossMicros, false);
         }
     }
 

@@ -451,7 +451,7 @@ final class ReferenceShard {
         if (inUncross && taker.open() == 0) {
             end(taker, Subject.REQUEST, Outcome.FILLED);
         }
-        Stream.of(maker, taker)
+        Stream.of(taker, maker)
                 .filter(order -> order.level)
                 .forEach(level -> guard(level, trade, !inUncross && taker.tif != TimeInForce.FOK));
     }

@@ -58,6 +58,9 @@ final class ArchiveCopier {
     private int doubts;
     private long dueAt;
     private long visitAt;
+    /** Until then, a shard copies only sealed segments, which its log is waiting to trim. */
+    private long tailAt;
+
     private boolean knowsOfClaim;
     private boolean busy;
 
@@ -118,9 +121,16 @@ final class ArchiveCopier {
             dueAt = Upkeep.nextTick(nowNanos);
             doubtIfNewlyClaimed();
             // A ledger that is still being filled in could be sent entries that it is about to replace.
-            copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, store.settled()) : null);
+            copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log)) : null);
         }
         return busy ? Agent.IDLE : dueAt;
+    }
+
+    private long copiedUpTo(long nowNanos, Log log) {
+        long settled = store.settled();
+        return nowNanos < tailAt && auditors.isEmpty() && failure == null
+                ? Objects.requireNonNullElse(log.segments().starts().floor(settled), 0L)
+                : settled;
     }
 
     private void copyNext(Log log, @Nullable Supplier<Result> task) {
@@ -144,6 +154,10 @@ final class ArchiveCopier {
                     ? RETRY_NANOS
                     : isBehind ? 0 : paceNanos / 2 + host.platform().random().nextLong(paceNanos / 2);
             dueAt = auditors.isEmpty() ? host.platform().nanos() + pauseNanos : 0;
+            if (kind == ArchiveKind.SHARD && result instanceof Result.Stored) {
+                tailAt = dueAt;
+                dueAt = 0;
+            }
         });
     }
 

@@ -171,7 +171,7 @@ final class Mender {
 
     /** Trimming would do this too, but a quiet log never gets to the end of its segment. */
     private boolean skipUnneeded() {
-        long unneeded = store.unneededBefore(log);
+        long unneeded = store.unneededBefore(log, position);
         if (unneeded == log.end()) {
             log.sealBefore(unneeded);
         }

@@ -829,6 +829,14 @@ public final class Store<M extends StateMachine> {
         return archiver == null ? floor : Math.min(floor, archiver.unneededBefore());
     }
 
+    /** The same, for a log that cannot be read at a position. A shard's archive will never get that segment, and must not wait for it. */
+    long unneededBefore(Log current, long unreadable) {
+        long next = Objects.requireNonNullElse(current.segments().starts().higher(unreadable), current.end());
+        return ServiceNames.isShard(service)
+                ? Math.max(unneededBefore(current), Math.min(next, Math.min(retention.floor(current), fallbackEnd())))
+                : unneededBefore(current);
+    }
+
     private void trim(Log current) {
         if (current.end() - current.start() >= options.segmentBytes() / 2 && current.trim(unneededBefore(current))) {
             host.platform().reached(RarePath.LOG_TRIMMED);

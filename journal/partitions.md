@@ -284,7 +284,8 @@ The two thresholds are guesses. A process judges by its own load, and the one th
 
 The main line has steps 1 to 3, where only the simulator can make an order group, and the spreading of leaders. The branch `order-log` (commit `fdc202d9`) has the rest, with the switch of step 6, its manual page, and a standby for several partitions.
 It was whole too late for a full test run and an independent tester, so it waits. Nothing of it has been timed.
-One fault is open there. With one of two partitions down, only 1 of 4 FIX sessions of the healthy one that came back with their old numbers got a Logon within 15 s. New and open sessions were served. That was on an overloaded host. A second run, made to find the cause, answered all four, so the cause is unknown.
+Two faults are open there. In `GrowthTest`, seed 2000008 leaves the members of a new partition recovering for good.
+With one of two partitions down, only 1 of 4 FIX sessions of the healthy one that came back with their old numbers got a Logon within 15 s. New and open sessions were served. That was on an overloaded host. A second run, made to find the cause, answered all four, so the cause is unknown.
 
 | The plan | What was built | Why |
 |---|---|---|

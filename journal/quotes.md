@@ -42,8 +42,8 @@ So it is a record of its own, like an auction's prompt. Funds ignores a shard's 
 Receipts are by account and id, and one MassQuote has one id on many pairs. A quote's number already stops a second copy, so FIX quotes have no receipt.
 That leaves a resent quote whose first copy never came, perhaps with a mass cancel behind it that did. It is made to fail, and so only pulls. Nobody wants prices from before an outage anyway.
 
-HTTP and WebSocket do keep receipts, so there one id cannot serve two pairs. The manual implied that it could, and a mass quote that tried got 200 with a `duplicate_id` inside. It now gets 400.
-Keying a quote's receipt by its pair was rejected, since `status` finds a request by account and id alone.
+HTTP and WebSocket do keep receipts. Keying every quote's by its pair was rejected, since `status` finds a request by account and id alone.
+So only a quote whose id is taken has [a receipt by pair](bugs/one-id-on-two-pairs-leaves-a-ladder-live.md).
 
 Forty ExecutionReports for each quote would cost more than the replaces did. One QuoteStatusReport stands for them.
 

@@ -21,7 +21,6 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
@@ -546,8 +545,7 @@ public final class Client implements Agent {
 
     /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
     private CompletableFuture<Fate> fateOfFirst(Request repeated) {
-        return new Queries(calls, () -> markets().listing())
-                .fate(repeated.account, repeated.clientOrderId, true, (int) repeated.get(OrderField.ORIGIN));
+        return new Queries(calls, () -> markets().listing()).fateOfFirst(repeated);
     }
 
     private void whileMidFrame(Runnable reporting) {

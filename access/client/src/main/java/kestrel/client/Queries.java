@@ -14,7 +14,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.AccountCall;
@@ -57,6 +60,14 @@ final class Queries {
 
     CompletableFuture<Fate> fate(long account, long clientOrderId, boolean ofRepeat, int origin) {
         return fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, ofRepeat, origin, 0));
+    }
+
+    CompletableFuture<Fate> fateOfFirst(Request repeated) {
+        long account = repeated.account;
+        long clientOrderId = repeated.clientOrderId;
+        int origin = (int) repeated.get(OrderField.ORIGIN);
+        int pair = Quotes.pairOf(repeated);
+        return fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, true, origin, 0, pair));
     }
 
     CompletableFuture<Fate> fate(long account, LongFunction<Call> read) {

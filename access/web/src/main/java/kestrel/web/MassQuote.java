@@ -1,9 +1,7 @@
 package kestrel.web;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.protocol.Request;
@@ -11,8 +9,6 @@ import kestrel.protocol.Request;
 /** Several quotes in one HTTP request. Each is a request of its own, and the answer has all of theirs, in order. */
 final class MassQuote {
     static final String PATH = "/v1/mass-quotes";
-
-    private record Id(long account, long clientOrderId) {}
 
     private final Exchange exchange;
     private final List<Fields> quotes;
@@ -40,17 +36,12 @@ final class MassQuote {
     private void send() {
         Shift shift = exchange.connection.shift;
         List<KeySession.Asked> parts = new ArrayList<>();
-        Set<Id> ids = new HashSet<>();
         for (Fields fields : quotes) {
             int index = parts.size();
             Request quote = new Request();
             fields.requireWellFormed();
             fields.check(Operation.QUOTE.required, Operation.QUOTE.optional);
             Requests.read(Operation.QUOTE, fields, shift.markets(), quote);
-            if (!ids.add(new Id(quote.account, quote.clientOrderId))) {
-                throw HttpError.malformed(
-                        "each of an account's quotes needs its own client_order_id, whatever its pair");
-            }
             parts.add(new KeySession.Asked(quote, exchange, fields.heldBytes(), answer -> onAnswer(index, answer)));
         }
         KeySession session = shift.session(

@@ -42,6 +42,11 @@ public final class Quotes {
         return ~(long) pair;
     }
 
+    /** The pair within which a quote's id names it, or {@link Request#ALL_PAIRS} for any other request. */
+    public static int pairOf(Request request) {
+        return request.action == Action.QUOTE ? request.pair : Request.ALL_PAIRS;
+    }
+
     /** It rises for each account and pair. */
     public static long number(Request quote) {
         long given = quote.get(OrderField.QUOTE_NUMBER);

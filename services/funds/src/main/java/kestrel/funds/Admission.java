@@ -172,7 +172,7 @@ final class Admission {
         if (refusal != null && reserve == NONE) {
             return deny(from, request, refusal);
         }
-        if (state.orders.find(request.account, request.clientOrderId) != NONE) {
+        if (request.action != Action.QUOTE && state.orders.find(request.account, request.clientOrderId) != NONE) {
             return idInUse(from, request, pastBarrier);
         }
         if (request.action == Action.NEW) {

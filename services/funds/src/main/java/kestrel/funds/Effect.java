@@ -28,7 +28,7 @@ final class Effect {
         END,
         /** As {@link #END}, with an outcome; then the order's last price and total. */
         TRACKED_END,
-        /** A cancel or replace marked once, and its outcome. */
+        /** A request marked once that is no order, and its outcome. The subject is {@link kestrel.protocol.Quotes#pairOf}. */
         RECEIPT_END,
         /** The target, its pair, the outcome and the released units; then price, total, lock, paid asset and label. */
         REPLACE_END,

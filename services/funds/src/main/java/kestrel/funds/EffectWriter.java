@@ -12,6 +12,7 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
@@ -297,7 +298,7 @@ final class EffectWriter implements FeedbackReducer {
             return;
         }
         if (request.options.once()) {
-            int effect = write(Kind.RECEIPT_END, 0, request.account, request.clientOrderId, 0);
+            int effect = write(Kind.RECEIPT_END, Quotes.pairOf(request), request.account, request.clientOrderId, 0);
             Effect.writeOutcome(out, effect, results.outcome);
         }
         if (request.action == Action.REPLACE) {

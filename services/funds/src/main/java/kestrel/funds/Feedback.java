@@ -106,7 +106,8 @@ final class Feedback {
             case END -> recorder.end(order(), effect.units());
             case TRACKED_END -> endTracked(order(), effect.tail(tail));
             case RECEIPT_END ->
-                recorder.finishRequest(state.receipts.find(effect.account(), effect.id()), effect.outcome());
+                recorder.finishRequest(
+                        state.receipts.findPending(effect.account(), effect.id(), effect.subject()), effect.outcome());
             case REPLACE_END -> endReplace(effect.outcome(), effect.units(), effect.tail(tail));
             case VISITS -> sessions.chargeRows((int) effect.id(), (int) effect.units());
             case RESULTS_END -> {

@@ -18,6 +18,7 @@ import kestrel.funds.tables.Lanes;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PairPhases;
 import kestrel.funds.tables.PendingReversal;
+import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.RecentFills;
 import kestrel.funds.tables.Reopening;
@@ -235,6 +236,10 @@ public final class FundsState {
     /** Of those, the ones that are tracked or expire. */
     int notesOn(int shard) {
         return noteCounts[shard];
+    }
+
+    public @Nullable Receipt receiptOfQuote(long account, long clientOrderId, int pair) {
+        return quotes.receipt(account, clientOrderId, pair);
     }
 
     Pair pairOf(int order) {

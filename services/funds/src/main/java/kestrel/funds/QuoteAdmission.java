@@ -15,7 +15,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.ValueLimit;
 import kestrel.state.FillLimits;
 
-/** The last steps of {@link Admission} for a quote or a protect, which nothing has refused and whose id is free. */
+/** The last steps of {@link Admission} for a quote or a protect, which nothing has refused. */
 final class QuoteAdmission {
     /** A quote takes about as many bytes as this many orders, so a shard may have that much fewer waiting. */
     private static final int BACKLOG_PER_QUOTE = 8;
@@ -38,7 +38,7 @@ final class QuoteAdmission {
 
     /** The stand-in of the ladder that a pull would be the first to take off the book, or NONE. */
     int reserveFor(Request pull) {
-        return quotes.ladders.mayStand(quotes.ladders.find(pull.account, pull.pair)) && isNewest(pull)
+        return quotes.ladders.mayStand(quotes.ladders.find(pull.account, pull.pair)) && quotes.isNewest(pull)
                 ? quotes.standIn(pull.account, pull.pair)
                 : NONE;
     }
@@ -49,7 +49,7 @@ final class QuoteAdmission {
         boolean hasRoom =
                 quoter != NONE || state.shares.allowsQuoter(from.throttle.keyTag, quotes.quoters.size(), mostQuoters());
         if (request.cancels()) {
-            return accept(from, isKnown && hasRoom && isNewest(request) ? request : Quotes.outdate(request));
+            return accept(from, isKnown && hasRoom && quotes.isNewest(request) ? request : Quotes.outdate(request));
         } else if (!isKnown) {
             return admission.reject(from, request, Reason.UNKNOWN_ACCOUNT);
         } else if (request.get(OrderField.BY_VALUE) != 0) {
@@ -61,7 +61,7 @@ final class QuoteAdmission {
         } else if (quotes.quoters.hasTripped(quoter) || quotes.values.sums.hasTripped(request.account, pair.quote())) {
             return admission.reject(from, request, Reason.PROTECTION_TRIPPED);
         }
-        return isNewest(request)
+        return quotes.isNewest(request)
                 ? decideLevels(from, request, pair, pastBarrier)
                 : accept(from, Quotes.outdate(request));
     }
@@ -110,10 +110,6 @@ final class QuoteAdmission {
             recorder.charge(quotes.standIn(quote.account, quote.pair), from.throttle.keyTag);
         }
         return accepted;
-    }
-
-    private boolean isNewest(Request quote) {
-        return Quotes.number(quote) > quotes.quoters.lastNumber(quotes.quoters.find(quote.account, quote.pair));
     }
 
     private boolean canLock(Request quote, Pair pair, Side side, long units) {

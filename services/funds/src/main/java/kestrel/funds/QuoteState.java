@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.List;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Quoters;
+import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.ValueLimits;
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
@@ -16,10 +17,12 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.ValueLimit;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link FundsState} that quotes change.
@@ -54,6 +57,22 @@ final class QuoteState {
 
     int standIn(long account, int pair) {
         return state.orders.find(account, Quotes.ladderId(pair));
+    }
+
+    boolean isNewest(Request quote) {
+        return Quotes.number(quote) > quoters.lastNumber(quoters.find(quote.account, quote.pair));
+    }
+
+    /** The quote may have come before its pair was listed. */
+    @Nullable
+    Receipt receipt(long account, long clientOrderId, int pair) {
+        Receipt receipt = state.receipts.lookUpQuote(account, clientOrderId, pair);
+        return receipt == null && state.isListed(pair)
+                ? state.receipts.lookUpQuote(
+                        account,
+                        clientOrderId,
+                        UnlistedPair.code(state.pair(pair).name()))
+                : receipt;
     }
 
     int ladderOf(int standIn) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
+import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
@@ -190,20 +191,18 @@ public final class Recorder {
     /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipt#kind}. */
     void keepReceipt(Request request, long kind, long total) {
         long fingerprint = Receipt.fingerprint(request);
-        Change.RECEIPT_KEPT
-                .start(body)
-                .varint(request.account)
-                .varint(request.clientOrderId)
-                .varint(fingerprint);
+        boolean shares = state.receipts.sharesId(request);
+        long account = shares ? -request.account : request.account;
+        long id = shares ? Receipts.idOnPair(request.clientOrderId, request.pair) : request.clientOrderId;
+        Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
-        state.receipts.addFinished(
-                request.account, request.clientOrderId, fingerprint, kind, request.price, total, request.target);
+        state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);
         noteOrigin(request);
     }
 
     private void noteOrigin(Request request) {
         int origin = (int) request.get(OrderField.ORIGIN);
-        if (origin < 0 && request.options.once()) {
+        if (origin < 0 && request.options.once() && request.action != Action.QUOTE) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
             Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
             state.receipts.noteOrigin(receipt, origin);

@@ -73,7 +73,7 @@ final class RepeatCheck {
         if (!request.options.once()) {
             return null;
         }
-        Receipt receipt = receipts.lookUp(request.account, request.clientOrderId);
+        Receipt receipt = earlier(request);
         if (receipt == null) {
             boolean isResent =
                     request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
@@ -86,8 +86,14 @@ final class RepeatCheck {
 
     /** Whether an earlier copy was rejected as {@code unknown_pair}, and so before its terms were looked at. */
     boolean cameBeforeItsPair(Request request) {
-        Receipt receipt = request.options.once() ? receipts.lookUp(request.account, request.clientOrderId) : null;
+        Receipt receipt = request.options.once() ? earlier(request) : null;
         return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt);
+    }
+
+    private @Nullable Receipt earlier(Request request) {
+        return request.action == Action.QUOTE
+                ? state.quotes.receipt(request.account, request.clientOrderId, request.pair)
+                : receipts.lookUp(request.account, request.clientOrderId);
     }
 
     private boolean isCopy(Request request, Receipt receipt) {
@@ -110,6 +116,9 @@ final class RepeatCheck {
         // Dates run no faster than the clock, so the first copy's is no earlier than this.
         long earliestDate = Math.max(0, seconds - Math.ceilDiv(ageMicros, MICROS_PER_SECOND));
         return receipts.forgotten.mayHold(resent.account, resent.clientOrderId)
+                || (resent.action == Action.QUOTE
+                        && receipts.forgotten.lastDate() >= 0
+                        && !state.quotes.isNewest(resent))
                 || (dated && earliestDate <= receipts.forgotten.lastDate())
                 || earliestDate < receipts.untracedDate();
     }

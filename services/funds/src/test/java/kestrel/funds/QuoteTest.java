@@ -19,6 +19,7 @@ import kestrel.protocol.ResultReader;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
+import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
 
 class QuoteTest extends Story {
@@ -192,6 +193,50 @@ class QuoteTest extends Story {
 
         assertThat(answers(bid(1, 10, 500).with(once), bid(1, 10, 5).with(once)))
                 .containsExactly("repeated", "duplicate_id");
+    }
+
+    @Test
+    void oneIdQuotesAndPullsSeveralPairsEachOnce() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        Ladder levels = Ladder.builder().bid(10, 2).build();
+        assertThat(answers(
+                        bid(1, 10, 1).with(once),
+                        new Request().quote(ANN, 1, ETH_USD, levels).with(once)))
+                .containsExactly("locked 10", "locked 20");
+        passMillis(100);
+        assertThat(answers(
+                        new Request().quote(ANN, 1, ETH_USD, levels).with(once),
+                        quote(2, Ladder.builder()).with(once),
+                        new Request().quote(ANN, 2, ETH_USD, Ladder.EMPTY).with(once)))
+                .containsExactly("repeated", "locked 0", "locked 0");
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aPullMayHaveTheIdOfAnOpenOrder() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        answers(buy(2, BTC_USD, 1, 1), buy(4, BTC_USD, 1, 1).with(once));
+        for (long id : List.of(2L, 4L)) {
+            assertThat(answers(bid(id - 1, 10, 1), quote(id, Ladder.builder()).with(once)))
+                    .containsExactly("locked 10", "locked 0");
+            assertThat(openIds()).containsExactlyInAnyOrder(2L, 4L);
+        }
+        answers(cancel(5, BTC_USD, 2), cancel(6, BTC_USD, 4));
+        assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void aForgottenQuoteThatSharedItsIdIsTooOldAndMakesNoLaterOneSo() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        answers(buy(1, BTC_USD, 1, 1).with(once), bid(1, 10, 1).with(once));
+        passMillis(100);
+        passMillis((Fate.MAX_WINDOW_SECONDS + 5) * 1000);
+        Request forgotten = bid(1, 10, 1).with(once);
+        Request neverCame = bid(2, 10, 1).with(once);
+        forgotten.resent = true;
+        neverCame.resent = true;
+
+        assertThat(answers(forgotten, neverCame)).containsExactly("too_old", "not_received");
     }
 
     @Test

@@ -2,6 +2,7 @@ package kestrel.protocol.funds;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
 
 /** The calls with which a trader reconciles and guards one account. They go to that account's partition. */
 public sealed interface AccountCall extends Call {
@@ -15,8 +16,10 @@ public sealed interface AccountCall extends Call {
      * @param ofRepeat whether {@link Fate.State#ACCEPTED} will do, if the request's results cannot be had
      * @param origin of a repeat, or zero. A request with another {@link kestrel.protocol.OrderField#ORIGIN} counts as unknown
      * @param tradeSeq or zero. Any order but an open one that had begun to fill by this trade counts as unknown
+     * @param quotePair asks for the quote with the id on this pair, unless it is {@link Request#ALL_PAIRS}
      */
-    record ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat, int origin, long tradeSeq)
+    record ReadFate(
+            long callId, long account, long clientOrderId, boolean ofRepeat, int origin, long tradeSeq, int quotePair)
             implements AccountCall {
         static final int TYPE = 16;
 
@@ -27,7 +30,12 @@ public sealed interface AccountCall extends Call {
                     in.varint(),
                     in.hasRemaining() && in.flag(),
                     in.hasRemaining() ? in.i32() : 0,
-                    in.hasRemaining() ? in.varint() : 0);
+                    in.hasRemaining() ? in.varint() : 0,
+                    in.hasRemaining() ? in.i32() : Request.ALL_PAIRS);
+        }
+
+        public ReadFate(long callId, long account, long clientOrderId, boolean ofRepeat, int origin, long tradeSeq) {
+            this(callId, account, clientOrderId, ofRepeat, origin, tradeSeq, Request.ALL_PAIRS);
         }
 
         public ReadFate(long callId, long account, long clientOrderId) {
@@ -41,8 +49,11 @@ public sealed interface AccountCall extends Call {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(account).varint(clientOrderId);
-            if (ofRepeat || tradeSeq != 0) {
+            if (ofRepeat || tradeSeq != 0 || quotePair != Request.ALL_PAIRS) {
                 out.flag(ofRepeat).i32(origin).varint(tradeSeq);
+            }
+            if (quotePair != Request.ALL_PAIRS) {
+                out.i32(quotePair);
             }
         }
     }

@@ -8,6 +8,7 @@ import kestrel.funds.Waiters;
 import kestrel.funds.tables.Receipt;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Fate;
@@ -75,6 +76,10 @@ final class FateRead implements ReadQueues.Answer {
     }
 
     private Fate fate() {
+        if (read.quotePair() != Request.ALL_PAIRS) {
+            Receipt ofQuote = state.receiptOfQuote(read.account(), read.clientOrderId(), read.quotePair());
+            return ofQuote == null ? Fate.UNKNOWN : ofQuote.fate();
+        }
         Receipt receipt = state.receipts.lookUp(read.account(), read.clientOrderId());
         if (read.origin() != 0) {
             return receipt != null && receipt.hasOrigin(read.origin()) ? receipt.fate() : Fate.UNKNOWN;

@@ -82,6 +82,9 @@ public final class ForgottenIds implements Consumer<Receipt> {
     /** It counts after {@link #flush}. A single cancel is never judged, since a second one does no harm. Release 0.5.0 judged the target that one missed. */
     @Override
     public void accept(Receipt dropped) {
+        if (dropped.account < 0 && dropped.isOfQuote()) {
+            return; // Its id is a hash. The last number on its pair is its trace.
+        }
         if (dropped.isOfStray() && strays.size() < MAX_STRAYS) {
             if (!mayHold(-dropped.account, dropped.clientOrderId)) {
                 strays.insert(-dropped.account, dropped.clientOrderId);

@@ -111,6 +111,10 @@ public final class Receipt {
         return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.UNKNOWN.ordinal();
     }
 
+    boolean isOfQuote() {
+        return byteOf(kind, ACTION_SHIFT) == Action.QUOTE.ordinal();
+    }
+
     boolean isOfCancel() {
         return byteOf(kind, ACTION_SHIFT) == Action.CANCEL.ordinal();
     }

@@ -2,6 +2,7 @@ package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Action;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
@@ -43,6 +44,8 @@ public final class Receipts {
     private static final int FIRST_UNDATED = 1;
     private static final int NEWEST = 2;
     private static final int LAST_DATE = 3;
+
+    private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
 
     public static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
 
@@ -86,15 +89,43 @@ public final class Receipts {
         return receipt == NONE ? file.find(account, clientOrderId) : view(receipt);
     }
 
+    /** As {@link #lookUp}, for the quote with that id on one pair. */
+    public @Nullable Receipt lookUpQuote(long account, long clientOrderId, int pair) {
+        Receipt first = lookUp(account, clientOrderId);
+        return first != null && first.isOfQuote() && first.pair() == pair
+                ? first
+                : lookUp(-account, idOnPair(clientOrderId, pair));
+    }
+
+    /**
+     * Whether it is a quote whose id another request has taken. A quote's id need only be new on its pair, so its receipt then goes
+     * under the negated account and {@link #idOnPair}.
+     */
+    public boolean sharesId(Request request) {
+        return request.action == Action.QUOTE && lookUp(request.account, request.clientOrderId) != null;
+    }
+
+    /** Its two high bits keep it apart from the other marks of negated accounts. */
+    public static long idOnPair(long clientOrderId, int pair) {
+        return ((clientOrderId + (pair + 1L) * ODD) & Long.MAX_VALUE) | 1L << (Long.SIZE - 2);
+    }
+
+    /** The slot of a pending receipt. The pair is that of a quote, and otherwise {@link Request#ALL_PAIRS}. */
+    public int findPending(long account, long clientOrderId, int quotePair) {
+        int shared = quotePair == Request.ALL_PAIRS ? NONE : find(-account, idOnPair(clientOrderId, quotePair));
+        return shared == NONE ? find(account, clientOrderId) : shared;
+    }
+
     /** The slot of a receipt that has not been filed. */
     public int find(long account, long clientOrderId) {
         return receipts.find(account, clientOrderId);
     }
 
     public void open(Request request) {
+        boolean shares = sharesId(request);
         add(
-                request.account,
-                request.clientOrderId,
+                shares ? -request.account : request.account,
+                shares ? idOnPair(request.clientOrderId, request.pair) : request.clientOrderId,
                 Receipt.fingerprint(request),
                 Receipt.kind(request, Fate.State.PENDING, 0),
                 request.price,

@@ -81,11 +81,6 @@ class QuotesTest {
                 .is(422, "{'reason':'off_lot'}");
         awaitDepth(one, 1, 0);
 
-        String pull = body(one, maker, "'bids':[]");
-        web.post(
-                        "/v1/mass-quotes",
-                        List.of(pull, pull.replace(one.name(), other.name())).toString())
-                .is(400, "{'error':'malformed'}");
         String both = List.of(body(other, maker, "'asks':[['9','1']]"), body(one, maker, "'bids':[['8.0001','1']]"))
                 .toString();
         assertThat(schemas.check(web.post("/v1/mass-quotes", both).body(), "Reports")
@@ -96,6 +91,26 @@ class QuotesTest {
                 .is(200, "{'state':'done','reason':'off_tick'}");
         awaitDepth(one, 0, 0);
         awaitDepth(other, 0, 1);
+    }
+
+    @Test
+    void oneIdServesSeveralPairsAndEachRepeatHasItsOwnFate() throws InterruptedException {
+        Pair one = venue.newPair();
+        Pair other = venue.newPair();
+        long maker = venue.newAccount();
+        for (Pair pair : List.of(one, other)) {
+            web.post("/v1/quotes", body(pair, maker, "'bids':[['8','1']]"));
+            awaitDepth(pair, 1, 0);
+        }
+        String pull = body(one, maker, "'bids':[]");
+        String failing = pull.replace(one.name(), other.name()).replace("[]", "[['8.0001','1']]");
+
+        web.post("/v1/mass-quotes", List.of(pull, failing).toString()).is(200, "{}");
+
+        awaitDepth(one, 0, 0);
+        awaitDepth(other, 0, 0);
+        assertThat(web.post("/v1/quotes", pull).body().toString()).contains("applied");
+        assertThat(web.post("/v1/quotes", failing).body().toString()).contains("off_tick");
     }
 
     @Test

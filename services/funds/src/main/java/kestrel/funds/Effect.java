@@ -92,6 +92,18 @@ final class Effect {
         out.array()[start + SEAT] = (byte) seat;
     }
 
+    /** Adds lots and their fee to a {@link Kind#FILL} if it has that price, and returns whether it did. */
+    static boolean addToFill(Encoder out, int start, long price, long lots, long fee) {
+        byte[] to = out.array();
+        if (Bytes.getLong(to, start + TAIL) != price) {
+            return false;
+        }
+        int lotsAt = start + TAIL + Long.BYTES;
+        Bytes.putLong(to, lotsAt, Math.addExact(Bytes.getLong(to, lotsAt), lots));
+        Bytes.putLong(to, start + UNITS, Math.addExact(Bytes.getLong(to, start + UNITS), fee));
+        return true;
+    }
+
     /** Makes all that has been written since the effect into its tail. */
     static void endTail(Encoder out, int start) {
         Bytes.putInt(out.array(), start + LENGTH, out.size() - start);

@@ -46,9 +46,10 @@ final class EffectWriter implements FeedbackReducer {
     private boolean counted;
     private boolean inherited;
 
-    // By seat, the orders of the entry's latest trade. An account is zero if that order has ended.
+    // By seat, the orders of the request's latest trade. An account is zero if that order has ended.
     private final long[] seatedAccounts = new long[Effect.SEATS];
     private final long[] seatedIds = new long[Effect.SEATS];
+    private final int[] seatedFills = new int[Effect.SEATS];
 
     // By lane, of the ledger's entries whose postings are still being netted.
     private final BitSet settlingLanes = new BitSet();
@@ -94,7 +95,10 @@ final class EffectWriter implements FeedbackReducer {
         int ownRequests = results.wrap(entry).isContinued() ? count(request.account) : 0;
         while (results.hasNext()) {
             switch (results.next()) {
-                case REQUEST -> ownRequests += request.isMadeByShard() ? 0 : count(request.account);
+                case REQUEST -> {
+                    Arrays.fill(seatedAccounts, 0);
+                    ownRequests += request.isMadeByShard() ? 0 : count(request.account);
+                }
                 case TRADE -> {
                     trades++;
                     onTrade(request, results.trade, stamp);
@@ -235,11 +239,10 @@ final class EffectWriter implements FeedbackReducer {
             onLevelFill(account, side, fee, stamp);
         } else if (owns(account)) {
             int effect = write(Kind.FILL, pair().receivedAsset(side), account, clientOrderId, fee);
-            int seat = side == results.request.side ? Effect.TAKER : Effect.MAKER;
+            seatedFills[seat] = effect;
             seatedAccounts[seat] = account;
             seatedIds[seat] = clientOrderId;
             Effect.writeSeat(out, effect, seat);
-            Trade trade = results.trade;
             Effect.endTail(out.i64(trade.price).i64(trade.quantity).i64(stamp).i64(trade.tradeSeq), effect);
         } else if (fee != 0 && owns(Listing.FEE_ACCOUNT)) {
             write(Kind.FEE, pair().receivedAsset(side), Listing.FEE_ACCOUNT, 0, fee);

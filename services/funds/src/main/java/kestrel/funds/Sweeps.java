@@ -8,7 +8,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Paces each key's takers by the resting orders that they could meet. Its large ones have a {@link WorkWindow} apart, so
- * that one account's sweep does not hold up the key's ordinary trading.
+ * that one account's sweep does not hold up the key's ordinary trading. Its small ones may fill both.
  */
 final class Sweeps {
     // As a shard caps them.
@@ -76,7 +76,10 @@ final class Sweeps {
     }
 
     private WorkWindow window(long keyTag, long reach) {
-        Long2ObjectHashMap<WorkWindow> windows = reach < LARGE ? small : large;
+        return reach < LARGE && window(small, keyTag).isOpen() ? window(small, keyTag) : window(large, keyTag);
+    }
+
+    private WorkWindow window(Long2ObjectHashMap<WorkWindow> windows, long keyTag) {
         WorkWindow window = windows.get(keyTag);
         if (window == null) {
             window = new WorkWindow(state.lanes, context, waiters, MAX_TRADES);

@@ -51,7 +51,7 @@ class SweepsTest extends Story {
 
     @Test
     void manySmallTakersArePacedByWhatTheyMeetTogether() {
-        for (int id = 1; id <= 1010; id++) {
+        for (int id = 1; id <= 2010; id++) {
             client.send(sell(id, BTC_USD, PRICE, 100));
         }
 
@@ -59,7 +59,7 @@ class SweepsTest extends Story {
 
         assertThat(client.unanswered).hasSize(10);
         venue.run();
-        assertThat(openIds()).hasSize(BIDS - 101_000);
+        assertThat(openIds()).as("the sells that found no bid").hasSize(2010 - BIDS / 100);
     }
 
     @Test

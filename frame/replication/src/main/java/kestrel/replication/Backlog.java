@@ -31,8 +31,8 @@ final class Backlog {
      * An entry of feedback cannot be divided, and a sweep's takes as long as thousands of requests. So the next round
      * takes requests in proportion.
      */
-    static long owedToRequests(long feedbackBytes, long ageMicros, long queuedBytes) {
-        return feedbackBytes * LARGE_BYTES / mostFeedbackBytes(ageMicros, queuedBytes);
+    static long owedToRequests(long feedbackBytes, long ageMicros, boolean isFlooded) {
+        return feedbackBytes * LARGE_BYTES / mostFeedbackBytes(ageMicros, isFlooded);
     }
 
     /** Whether a round should leave out long replies. One in a few never does, so that they end even under a flood. */
@@ -41,10 +41,10 @@ final class Backlog {
     }
 
     /** How much feedback a round takes. The share grows with its age, or requests would outrun it under a flood. */
-    static long feedbackBytes(long ageMicros, long queuedBytes, boolean atLeisure) {
+    static long feedbackBytes(long ageMicros, boolean isFlooded, boolean atLeisure) {
         long waits = ageMicros / FEEDBACK_PATIENCE_MICROS;
 
-        long overdue = Math.min(mostFeedbackBytes(ageMicros, queuedBytes), REQUEST_BYTES * waits * waits);
+        long overdue = Math.min(mostFeedbackBytes(ageMicros, isFlooded), REQUEST_BYTES * waits * waits);
         return Math.max(overdue, atLeisure ? 2 * SMALL_BYTES : 0);
     }
 
@@ -52,8 +52,8 @@ final class Backlog {
      * A wave of trades yields to the requests, which clients wait for. In a flood feedback gets twice a round's requests,
      * which is more than most traffic causes, and still more if that has not kept up.
      */
-    private static long mostFeedbackBytes(long ageMicros, long queuedBytes) {
-        if (ageMicros < WAVE_MICROS && queuedBytes <= Inbox.FLOOD_BYTES) {
+    private static long mostFeedbackBytes(long ageMicros, boolean isFlooded) {
+        if (ageMicros < WAVE_MICROS && !isFlooded) {
             return LARGE_BYTES / 2;
         }
         return Math.clamp(2L * LARGE_BYTES * ageMicros / FEEDBACK_LOST_MICROS, 2L * LARGE_BYTES, FAR_BYTES);

@@ -21,6 +21,9 @@ final class Feedback {
     private static final long HURRY_MICROS = 3000;
     private static final int ENTRY_COST_BYTES = 12;
 
+    /** Some hundreds of trades, which take the machine as long as a commit does. */
+    private static final int LONG_ENTRY_BYTES = 16 * 1024;
+
     private final FeedbackReducer reducer;
     private final FeedbackCursors logged;
     private final String consumer;
@@ -114,12 +117,22 @@ final class Feedback {
         return latest;
     }
 
+    /** Whether the next {@link #take} may bring an entry that requests should not wait for. An entry cannot be divided. */
+    boolean hasLongEntry(long commitStamp) {
+        for (int source = 0; source < streams.length; source++) {
+            if (canTake(source, commitStamp) && streams[source].entry().remaining() > LONG_ENTRY_BYTES) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean hasUnlogged() {
         return unlogged;
     }
 
     /** Gives the machine some of what has arrived. Returns true if more could be given at once. */
-    boolean take(Round round, long commitStamp, long queuedBytes, boolean atLeisure) {
+    boolean take(Round round, long commitStamp, boolean isFlooded, boolean atLeisure) {
         long oldest = commitStamp;
         for (int source = 0; source < streams.length; source++) {
             // The ledger is behind by its own pace, which is no backlog.
@@ -127,7 +140,7 @@ final class Feedback {
             oldest = canTake(source, commitStamp) ? Math.min(oldest, streams[source].stamp() + lead) : oldest;
         }
         long ageMicros = Stamp.micros(commitStamp - oldest);
-        long bytes = Backlog.feedbackBytes(ageMicros, queuedBytes, atLeisure);
+        long bytes = Backlog.feedbackBytes(ageMicros, isFlooded, atLeisure);
         bytes = commitStamp < hurriedUntil ? Math.max(bytes, HURRIED_BYTES) : bytes;
         long bytesLeft = bytes;
         reducer.follow(listing);
@@ -146,7 +159,7 @@ final class Feedback {
             }
             more |= canTake(source, commitStamp);
         }
-        owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros, queuedBytes);
+        owedBytes = Backlog.owedToRequests(bytes - bytesLeft, ageMicros, isFlooded);
         report(round);
         return more;
     }

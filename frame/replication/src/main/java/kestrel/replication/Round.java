@@ -35,6 +35,9 @@ final class Round {
     /** False for a round that only seals. */
     boolean works;
 
+    /** Whether its feedback may take milliseconds. */
+    boolean isLong;
+
     long stamp;
 
     // How things stood when it was sent off.

@@ -265,7 +265,7 @@ final class Sequencer {
         if (log.log.end() != end) {
             return nowNanos;
         }
-        if (running.size() >= ROUNDS_AHEAD) {
+        if (isMachineFed()) {
             return Agent.IDLE;
         }
         long requestsDue =
@@ -292,14 +292,19 @@ final class Sequencer {
         if (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp) {
             workAt = Math.min(workAt, nowNanos);
         }
-        if (running.size() >= ROUNDS_AHEAD || nowNanos < nextRoundAt()) {
+        if (isMachineFed() || nowNanos < nextRoundAt()) {
             return;
         }
         if (!isRationed) {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
-        boolean more = feedback.take(filling, log.commitStamp(), inbox.bytes(), atLeisure);
+        boolean isLong = feedback.hasLongEntry(log.commitStamp());
+        if (isLong && awaited && !isRationed) {
+            sendOff(true, true, nowNanos);
+        }
+        boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);
+        filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
         if (handover != null) {
             passStamp(feedback.waitingStamp());
         } else if (census.isMatchingStalled()) {
@@ -310,6 +315,14 @@ final class Sequencer {
             sendOff(true, nowNanos);
         }
         workAt = more ? nowNanos : workAt;
+    }
+
+    /** Nothing is queued behind long feedback until requests can use their share, or later ones would wait for two such rounds. */
+    private boolean isMachineFed() {
+        return running.size() >= ROUNDS_AHEAD
+                || (!running.isEmpty()
+                        && running.getLast().isLong
+                        && inbox.bytes() < Math.min(feedback.owedBytes(), 2L * Backlog.LARGE_BYTES));
     }
 
     private void takeRequests() {
@@ -414,6 +427,10 @@ final class Sequencer {
 
     /** A round that does not work only seals. One that does, seals if that is due. */
     private void sendOff(boolean works, long nowNanos) {
+        sendOff(works, !works || nowNanos >= sealAt(), nowNanos);
+    }
+
+    private void sendOff(boolean works, boolean seals, long nowNanos) {
         Round round = describe(filling);
         filling = unused.isEmpty() ? new Round() : unused.pop();
         Task kind = round.inputs.size() >= LARGE_ROUND_BYTES ? Task.LARGE : works ? Task.SMALL : Task.TRIVIAL;
@@ -421,7 +438,7 @@ final class Sequencer {
         receiptStamp = works ? orderWatch.receipt().stamp() : receiptStamp;
         round.nowNanos = nowNanos;
         round.stamp = Round.NO_SEAL;
-        if (!works || nowNanos >= sealAt()) {
+        if (seals) {
             lastStamp = Stamp.next(round.stampFloor, round.micros, group.partition);
             round.stamp = lastStamp;
             feedback.log(round);
@@ -482,6 +499,7 @@ final class Sequencer {
             }
             workAt = round.leftWork ? 0 : workAt;
             round.inputs.clear();
+            round.isLong = false;
             unused.push(round);
         }
     }

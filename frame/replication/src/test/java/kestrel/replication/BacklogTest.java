@@ -12,9 +12,9 @@ class BacklogTest {
     void requestsKeepUpWithTheEntriesOfASweep() {
         long ageMicros = 100_000;
 
-        assertThat(Backlog.feedbackBytes(ageMicros, QUEUED_BYTES, false)).isLessThan(SWEEP_ENTRY_BYTES);
+        assertThat(Backlog.feedbackBytes(ageMicros, true, false)).isLessThan(SWEEP_ENTRY_BYTES);
         assertThat(Backlog.requestBytes(
-                        QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros, QUEUED_BYTES)))
+                        QUEUED_BYTES, Backlog.owedToRequests(SWEEP_ENTRY_BYTES, ageMicros, true)))
                 .isEqualTo(SWEEP_ENTRY_BYTES / 2);
     }
 
@@ -22,17 +22,17 @@ class BacklogTest {
     void aWaveOfTradesYieldsToAShortQueueUntilItIsFarBehind() {
         long queuedBytes = 100_000;
 
-        assertThat(Backlog.feedbackBytes(550_000, queuedBytes, false)).isLessThan(Backlog.requestBytes(queuedBytes, 0));
-        assertThat(Backlog.feedbackBytes(650_000, queuedBytes, false))
+        assertThat(Backlog.feedbackBytes(550_000, false, false)).isLessThan(Backlog.requestBytes(queuedBytes, 0));
+        assertThat(Backlog.feedbackBytes(650_000, false, false))
                 .isGreaterThan(2 * Backlog.requestBytes(queuedBytes, 0));
     }
 
     @Test
     void aFloodOfRequestsCannotOutrunItsFeedback() {
         long ageMicros = 1_000_000;
-        long feedback = Backlog.feedbackBytes(ageMicros, QUEUED_BYTES, false);
+        long feedback = Backlog.feedbackBytes(ageMicros, true, false);
 
-        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(feedback, ageMicros, QUEUED_BYTES)))
+        assertThat(Backlog.requestBytes(QUEUED_BYTES, Backlog.owedToRequests(feedback, ageMicros, true)))
                 .isLessThan(feedback / 5);
     }
 }

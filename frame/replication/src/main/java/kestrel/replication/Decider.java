@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.state.X;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -71,7 +72,16 @@ final class Decider implements LeaderContext {
         leadership = machine.lead(this);
     }
 
+    long xs, xb, xf;
     void run(Round next) {
+        long t = System.nanoTime(), f = xf;
+        run0(next);
+        long e = System.nanoTime();
+        xb += e - t;
+        if (e - t > 4000000) X.note("R", (e - t) / 1000, (xf - f) / 1000, next.inputs.size());
+        if (e - xs > 1000000000L) { X.note("S", xb / 1000000, xf / 1000000, 0); X.note("W", X.waits, X.turnWaits, 0); xs = e; xb = xf = X.waits = X.turnWaits = 0; }
+    }
+    void run0(Round next) {
         round = next;
         round.awaitsFeedback = false;
         int fruitlessBefore = batch.body.size() - batch.sliceBytes();
@@ -239,7 +249,7 @@ final class Decider implements LeaderContext {
             case MESSAGE -> leadership.onMessage(inputs.count(), inputs.blob(bytes));
             case EARLY -> leadership.onEarly(inputs.count(), inputs.blob(bytes));
             case ORIGIN_CLOSED -> leadership.onOriginClosed(inputs.count());
-            case EFFECTS -> leadership.onFeedback(inputs.blob(bytes));
+            case EFFECTS -> { long t = System.nanoTime(); leadership.onFeedback(inputs.blob(bytes)); xf += System.nanoTime() - t; }
             case SHARD_PROGRESS -> {
                 int shard = inputs.count();
                 long watermark = inputs.i64();

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.state.X;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -85,7 +86,7 @@ final class Sequencer {
     private Wiring wiring;
     private Venue decidedVenue;
     private long workAt;
-    private long rounds;
+    private long rounds, xAt;
     private boolean isRationed;
 
     // What waited under rations takes some rounds to decide once they have ended.
@@ -299,11 +300,11 @@ final class Sequencer {
             takeRequests();
         }
         boolean atLeisure = inbox.isEmpty() && running.isEmpty();
-        boolean isLong = feedback.hasLongEntry(log.commitStamp());
+        boolean isLong = X.A && feedback.hasLongEntry(log.commitStamp());
         if (isLong && awaited && !isRationed) {
             sendOff(true, true, nowNanos);
         }
-        boolean more = feedback.take(filling, log.commitStamp(), inbox.isFlooded(), atLeisure);
+        boolean more = feedback.take(filling, log.commitStamp(), X.A ? inbox.isFlooded() : inbox.bytes() > Inbox.FLOOD_BYTES, atLeisure);
         filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
         if (handover != null) {
             passStamp(feedback.waitingStamp());
@@ -435,6 +436,7 @@ final class Sequencer {
         filling = unused.isEmpty() ? new Round() : unused.pop();
         Task kind = round.inputs.size() >= LARGE_ROUND_BYTES ? Task.LARGE : works ? Task.SMALL : Task.TRIVIAL;
         round.works = works;
+ if (nowNanos - xAt > 8000000 && inbox.bytes() > 0) X.note("G", (nowNanos - xAt) / 1000, inbox.bytes(), 0); xAt = nowNanos;
         receiptStamp = works ? orderWatch.receipt().stamp() : receiptStamp;
         round.nowNanos = nowNanos;
         round.stamp = Round.NO_SEAL;

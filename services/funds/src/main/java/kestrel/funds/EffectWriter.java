@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.state.X;
 import java.util.Arrays;
 import java.util.BitSet;
 import kestrel.funds.Effect.Kind;
@@ -238,6 +239,13 @@ final class EffectWriter implements FeedbackReducer {
         if (owns(account) && (side == results.request.side ? results.trade.takerIsLevel : results.trade.makerIsLevel)) {
             onLevelFill(account, side, fee, stamp);
         } else if (owns(account)) {
+            int seat = side == results.request.side ? Effect.TAKER : Effect.MAKER;
+            Trade trade = results.trade;
+            // A sweep has a fill for each maker, and funds needs only one for each price.
+            if (X.M && seatOf(account, clientOrderId) == seat
+                    && Effect.addToFill(out, seatedFills[seat], trade.price, trade.quantity, fee)) {
+                return;
+            }
             int effect = write(Kind.FILL, pair().receivedAsset(side), account, clientOrderId, fee);
             seatedFills[seat] = effect;
             seatedAccounts[seat] = account;

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.state.X;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -129,7 +130,7 @@ public final class RequestQueues {
                 && barriers.current().waitFor(request.account).isOver()) {
             verdict = admission.decide(from, request, true);
         }
-        if (verdict.waits()) {
+        if (verdict.waits()) { X.turnWaits += verdict == Verdict.WAIT_FOR_TURN ? 1 : 0;
             enqueue(from, request, verdict != Verdict.WAIT_FOR_MONEY);
         }
     }
@@ -170,7 +171,7 @@ public final class RequestQueues {
         if (waitingCount++ == 0 && !cutoffs.isEmpty()) {
             cutoffs.clear();
         }
-        from.throttle.waitingRequests++;
+        from.throttle.waitingRequests++; X.waits++;
         return new Waiting(from, request, barriers.openBatch(), waiters.deadline(), ++lastSerial);
     }
 

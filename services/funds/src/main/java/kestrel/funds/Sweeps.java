@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.state.X;
 import kestrel.protocol.Request;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
@@ -76,7 +77,7 @@ final class Sweeps {
     }
 
     private WorkWindow window(long keyTag, long reach) {
-        return reach < LARGE && window(small, keyTag).isOpen() ? window(small, keyTag) : window(large, keyTag);
+        return reach < LARGE && (!X.W || window(small, keyTag).isOpen()) ? window(small, keyTag) : window(large, keyTag);
     }
 
     private WorkWindow window(Long2ObjectHashMap<WorkWindow> windows, long keyTag) {

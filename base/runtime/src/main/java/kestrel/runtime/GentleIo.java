@@ -9,10 +9,10 @@ import java.util.Set;
  */
 final class GentleIo {
     static final int PIECE_BYTES = 64 * 1024;
-    static final long MOST_CREDIT_NANOS = 250_000_000;
+    private static final long MOST_CREDIT_NANOS = 250_000_000;
 
     /** The workers that copy, check and index logs while orders flow. */
-    private static final Set<String> THREADS = Set.of("archive", "log-reader", "ledger-index", "snapshots");
+    private static final Set<String> THREADS = Set.of("archive", "log-reader", "ledger-index", "order-index", "checkpoints", "snapshots");
 
     private static final ThreadLocal<GentleIo> OWN = ThreadLocal.withInitial(
             () -> new GentleIo(THREADS.contains(Thread.currentThread().getName()), System.nanoTime()));

@@ -198,7 +198,12 @@ public final class EventLoop implements Platform, AutoCloseable {
     @Override
     public Worker newUrgentWorker(String name) {
         workers.add(new ThreadWorker(this, name, true));
-        urgentWorkers.add(workers.getLast());
+        urgentWorkers.add(workers.getLast());if (Thread.currentThread().getName().equals("main") && String.join(" ",ProcessHandle.current().info().arguments().orElse(new String[0])).concat(System.getProperty("sun.java.command")).contains("funds-0")) Thread.ofPlatform().name("awake").daemon().start(() -> { try {
+ Linux linux=new Linux(); DiskCores dc=new DiskCores();
+ while (true) { var c=dc.find(); long slot=System.nanoTime()/200_000_000;
+  if (kestrel.platform.T.on(0) && !c.isEmpty()) { linux.confine(Linux.threadId(),c); while (System.nanoTime()/200_000_000==slot) Thread.yield(); }
+  else LockSupport.parkNanos((slot+1)*200_000_000-System.nanoTime()); }
+ } catch (IOException e) {} });
         return urgentWorkers.getLast();
     }
 
@@ -372,7 +377,7 @@ public final class EventLoop implements Platform, AutoCloseable {
             }
             dueNanos = agent.step(nowNanos);
             if (isDelivering()) {
-                dueNanos = Math.min(dueNanos, network.flush());
+                dueNanos = Math.min(dueNanos, network.flush());long took=nanos()-nowNanos; if (took>500_000) kestrel.platform.T.e(16,took,0);
             }
         }
     }

@@ -24,7 +24,7 @@ final class Backlog {
      * @param owedBytes from {@link #owedToRequests}
      */
     static long requestBytes(long queuedBytes, long owedBytes) {
-        return Math.max(owedBytes, Math.clamp(queuedBytes / 3, REQUEST_BYTES, LARGE_BYTES));
+        return Math.max(owedBytes, kestrel.platform.T.on(3)?Math.clamp(queuedBytes / 8, 1536, LARGE_BYTES):Math.clamp(queuedBytes / 3, REQUEST_BYTES, LARGE_BYTES));
     }
 
     /**

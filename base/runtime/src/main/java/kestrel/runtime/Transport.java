@@ -1,5 +1,8 @@
 package kestrel.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.DefaultSelectStrategyFactory;
@@ -45,7 +48,7 @@ public enum Transport {
         try {
             return socket instanceof EpollSocketChannel tcp
                             && tcp.isActive()
-                            && !tcp.remoteAddress().getAddress().isLoopbackAddress()
+                            && !isLoopback(tcp.remoteAddress())
                     ? TimeUnit.MICROSECONDS.toNanos(tcp.tcpInfo().rtt())
                     : 0;
         } catch (ChannelException _) {
@@ -65,6 +68,10 @@ public enum Transport {
                 // The socket has closed, or the host forbids the choice, which costs only speed.
             }
         }
+    }
+
+    static boolean isLoopback(@Nullable SocketAddress address) {
+        return address instanceof InetSocketAddress internet && internet.getAddress().isLoopbackAddress();
     }
 
     IoHandlerFactory handlers() {

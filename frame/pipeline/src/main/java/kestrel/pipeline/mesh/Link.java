@@ -242,6 +242,7 @@ public final class Link {
             return;
         }
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
+        to.trustPeer();
         open = true;
         generation++;
         mesh.changed(this);

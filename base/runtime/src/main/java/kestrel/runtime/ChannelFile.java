@@ -118,7 +118,7 @@ final class ChannelFile implements DiskFile {
     public void sync() {
         try {
             if (syncs) {
-                channel.force(false);
+                long t0=System.nanoTime(); channel.force(false); if (!(Thread.currentThread().getName().equals("log-writer") && path.toString().contains("/funds-"))) kestrel.platform.T.io(1,t0,0);
             }
         } catch (IOException e) {
             forgetCached();

@@ -28,6 +28,7 @@ final class SharedMemory implements AutoCloseable {
     private final Arena arena;
     private final boolean isMaker;
 
+    @SuppressWarnings("MustBeClosedChecker") // Closing this closes the arena.
     private SharedMemory(Handle handle, boolean isMaker) throws IOException {
         this.handle = handle;
         this.isMaker = isMaker;

@@ -257,7 +257,7 @@ final class Attachment {
                 if (slot != null) {
                     run.write(slot.request, out);
                 }
-            }
+            }kestrel.platform.T.p(12,out.array(),out.size(),out.size());
             gateway.send(out);
         }
     }

@@ -62,7 +62,7 @@ final class Forwarder implements Backend.Listener {
                 throw new MalformedException("there is no partition " + partition);
             }
             int requests = check.checkMessage(view.wrap(message.array(), message.offset(), message.remaining()));
-            stopwatch.onForwarded(requests, check.request);
+            stopwatch.onForwarded(requests, check.request);kestrel.platform.T.p(13,message.array(),message.offset()+message.remaining(),0);
             long unsent = backend.unsentBytes(partition);
             if (unsent > limitBytes) {
                 return false;

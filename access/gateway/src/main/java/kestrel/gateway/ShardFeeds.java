@@ -121,7 +121,7 @@ final class ShardFeeds {
                 return false;
             }
             spent += entry.remaining() + 1;
-            List<Subscription> served = router.route(feed, entry);
+            kestrel.platform.T.s(9,feed.stream.stamp(),shard);List<Subscription> served = router.route(feed, entry);
             feed.admitJoiners();
             if (feed != live && (setAsideCongested(feed, served) || hasCaughtUp(feed))) {
                 return false;

@@ -42,7 +42,7 @@ final class ChannelFile implements DiskFile {
         int done = 0;
         try {
             while (done < length) {
-                int count = read(piece.clear().limit(Math.min(length - done, PIECE_BYTES)), position + done);
+                long t0=System.nanoTime(); int count = readPiece(piece, position + done, length - done); if (System.nanoTime()-t0>60_000) kestrel.platform.T.io(2,t0,Math.max(0,count));
                 if (count < 0) {
                     break;
                 }
@@ -53,6 +53,17 @@ final class ChannelFile implements DiskFile {
             throw FolderDisk.failed("read", path, e);
         }
         return done;
+    }
+
+    private int readPiece(ByteBuffer piece, long position, int wanted) throws IOException {
+        GentleIo gentle = GentleIo.ofThisThread();
+        if (!syncs || !gentle.applies(System.nanoTime())) {
+            return read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
+        }
+        PageCache.fetch(path, position, Math.min(wanted, GentleIo.PIECE_BYTES));
+        int count = read(piece.clear().limit(Math.min(wanted, GentleIo.PIECE_BYTES)), position);
+        gentle.onDone(System.nanoTime());
+        return count;
     }
 
     private int read(ByteBuffer piece, long position) throws IOException {
@@ -85,11 +96,20 @@ final class ChannelFile implements DiskFile {
 
     private void writeAll(long position, byte[] bytes, int offset, int length) throws IOException {
         ByteBuffer piece = PIECE.get();
+        GentleIo gentle = GentleIo.ofThisThread();
         for (int done = 0; done < length; ) {
+            boolean gently = syncs && length > PAGE_BYTES && gentle.applies(System.nanoTime());
             piece.clear()
-                    .put(bytes, offset + done, Math.min(length - done, PIECE_BYTES))
+                    .put(bytes, offset + done, Math.min(length - done, gently ? GentleIo.PIECE_BYTES : PIECE_BYTES))
                     .flip();
-            done += channel.write(piece, position + done);
+            int count = channel.write(piece, position + done);
+            if (gently) {
+                long t0=System.nanoTime(); boolean ok=PageCache.writeBack(path, position + done, count); kestrel.platform.T.io(0,t0,count); if (!ok) {
+                    sync();
+                }
+                gentle.onDone(System.nanoTime());
+            }
+            done += count;
         }
     }
 
@@ -118,7 +138,7 @@ final class ChannelFile implements DiskFile {
     public void sync() {
         try {
             if (syncs) {
-                channel.force(false);
+                long t0=System.nanoTime(); channel.force(false); if (!(Thread.currentThread().getName().equals("log-writer") && path.toString().contains("/funds-"))) kestrel.platform.T.io(1,t0,0);
             }
         } catch (IOException e) {
             forgetCached();

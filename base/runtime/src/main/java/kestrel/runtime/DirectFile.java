@@ -22,7 +22,7 @@ final class DirectFile implements DiskFile {
     private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
 
-    private final Path path;
+    static final ThreadLocal<long[]> LAST=ThreadLocal.withInitial(()->new long[1]); private final Path path;
     private final FileChannel channel;
     private final DiskFile buffered;
     private final byte[] lastBlock = new byte[BLOCK_BYTES];
@@ -73,6 +73,8 @@ final class DirectFile implements DiskFile {
 
     @Override
     public void write(long position, byte[] bytes, int offset, int length) {
+boolean bg=!(path.toString().contains("/funds-") && Thread.currentThread().getName().equals("log-writer"));
+ if (bg && kestrel.platform.T.on(0) && System.nanoTime()-LAST.get()[0]>500_000) java.util.concurrent.locks.LockSupport.parkNanos(3_000_000+java.util.concurrent.ThreadLocalRandom.current().nextInt(3_000_000));
         if (position != end) {
             int before = (int) (position % BLOCK_BYTES);
             Arrays.fill(lastBlock, buffered.read(position - before, lastBlock, 0, before), before, (byte) 0);
@@ -80,13 +82,13 @@ final class DirectFile implements DiskFile {
         }
         for (int done = 0; done < length; ) {
             int before = (int) (end % BLOCK_BYTES);
-            int count = Math.min(length - done, BUFFER_BYTES - before);
+            int count = Math.min(length - done, (bg&&kestrel.platform.T.on(1)?32768:BUFFER_BYTES) - before); long t0=System.nanoTime();
             ByteBuffer buffer = BUFFER.get().clear().put(lastBlock, 0, before).put(bytes, offset + done, count);
             int after = buffer.position() % BLOCK_BYTES;
             buffer.get(buffer.position() - after, lastBlock, 0, after);
             writeFully(
                     buffer.put(ZEROS, 0, after == 0 ? 0 : BLOCK_BYTES - after).flip(), end - before);
-            end += count;
+            end += count; if (bg) {kestrel.platform.T.io(0,t0,count); LAST.get()[0]=System.nanoTime();}
             done += count;
         }
     }

@@ -378,7 +378,7 @@ public final class EventLoop implements Platform, AutoCloseable {
             }
             dueNanos = agent.step(nowNanos);
             if (isDelivering()) {
-                dueNanos = Math.min(dueNanos, network.flush());
+                dueNanos = Math.min(dueNanos, network.flush());long took=nanos()-nowNanos; if (took>500_000) kestrel.platform.T.e(16,took,0);
             }
         }
     }

@@ -42,7 +42,7 @@ final class MemoryPipe {
         this.loop = loop;
         this.connection = connection;
         this.socket = socket;
-        mayOffer = socket.parent() == null;
+        mayOffer = socket.parent() == null && kestrel.platform.T.on(9);
         countedSinceNanos = loop.nanos();
     }
 

@@ -112,7 +112,7 @@ final class PartnerThread implements Partner, Poller {
                 if (task == null) {
                     awaitTask();
                 } else {
-                    task.run();
+long t0=System.nanoTime(); task.run(); t0=System.nanoTime()-t0; if (t0>500_000) kestrel.platform.T.e(17,t0,0);
                     ended.incrementAndGet();
                     loop.wake();
                 }

@@ -85,7 +85,7 @@ final class Shredder {
                 size -= piece;
                 freed(piece);
                 // Without the sync, the journal would gather many pieces and free them together.
-                file.truncate(size).force(true);
+                long t0=System.nanoTime(); file.truncate(size).force(true); kestrel.platform.T.io(1,t0,0);
             }
         } finally {
             freed(size);

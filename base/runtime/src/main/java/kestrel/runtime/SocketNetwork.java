@@ -167,7 +167,7 @@ final class SocketNetwork implements Network {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(ACCEPTS_PER_TURN));
-        server.pipeline().addLast(acceptor);
+        Transport.reno(server);server.pipeline().addLast(acceptor);
         register(server);
         // On the loop's own thread, registering and binding finish at once.
         ChannelFuture bound = server.bind(local);
@@ -269,7 +269,7 @@ final class SocketNetwork implements Network {
             return;
         }
         adopt(channel, connection);
-        var _ = channel.connect(remote).addListener(result -> {
+        Transport.reno(channel);var _ = channel.connect(remote).addListener(result -> {
             if (!result.isSuccess()) {
                 loop.post(() -> connection.lost(describe(result.cause())));
             }

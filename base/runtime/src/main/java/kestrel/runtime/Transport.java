@@ -74,7 +74,7 @@ public enum Transport {
         return address instanceof InetSocketAddress internet && internet.getAddress().isLoopbackAddress();
     }
 
-    IoHandlerFactory handlers() {
+    static void reno(Channel s) { if (kestrel.platform.T.on(8)) s.config().setOption(CONGESTION, RENO.duplicate()); }IoHandlerFactory handlers() {
         return this == EPOLL
                 ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
                 : NioIoHandler.newFactory();

@@ -392,7 +392,7 @@ public final class Log {
 
     private WriteQueue.Job writeQueued() {
         WriteQueue.Job job = queue.take();
-        writer.write(job.pieces(), job.sync());
+        kestrel.platform.T.e(4,job.end(),0);writer.write(job.pieces(), job.sync());kestrel.platform.T.e(6,job.end(),0);
         return job;
     }
 

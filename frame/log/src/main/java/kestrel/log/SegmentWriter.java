@@ -43,7 +43,7 @@ final class SegmentWriter {
                     Segments.HEADER_BYTES + piece.position() - piece.segment().position();
             fileFor(piece.segment()).write(offset, piece.bytes(), piece.offset(), piece.length());
         }
-        if (thenSync) {
+        if (thenSync) {kestrel.platform.T.e(5,0,0);
             sync();
         }
     }

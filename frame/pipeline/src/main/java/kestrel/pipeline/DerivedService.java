@@ -426,7 +426,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                     break;
                 }
                 Invariant.check(next > stamp, "stamps rise");
-                stamp = next;
+                stamp = next;if (awaited) kestrel.platform.T.s(8,next,index);
                 appliedBytes += merge.take(next, piece);
             }
             takenWatermark = merge.watermark();

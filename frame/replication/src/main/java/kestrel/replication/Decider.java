@@ -236,7 +236,7 @@ final class Decider implements LeaderContext {
 
     private void take(Round.Input input) {
         switch (input) {
-            case MESSAGE -> leadership.onMessage(inputs.count(), inputs.blob(bytes));
+            case MESSAGE -> {leadership.onMessage(inputs.count(), inputs.blob(bytes)); kestrel.platform.T.p(15,inputs.array(),inputs.offset(),0);}
             case EARLY -> leadership.onEarly(inputs.count(), inputs.blob(bytes));
             case ORIGIN_CLOSED -> leadership.onOriginClosed(inputs.count());
             case EFFECTS -> leadership.onFeedback(inputs.blob(bytes));

@@ -168,7 +168,7 @@ final class Sequencer {
     }
 
     void onMessage(Link from, Decoder message) {
-        int origin = replies.origin(from);
+        int origin = replies.origin(from);kestrel.platform.T.p(14,message.array(),message.offset()+message.remaining(),0);
         Encoder early = inbox.add(origin, message);
         if (early != null) {
             filling.early(origin, early);
@@ -405,8 +405,8 @@ final class Sequencer {
         boolean sealing = lastStamp > log.lastStamp();
         if (awaited || floor > lastStamp || (!sealing && leader.needsEntry())) {
             // A batch sealed during a sync would only wait for the next one, and cost everyone a packet more.
-            boolean diskIsFree = !sealing && (log.log.durable() == log.log.end() || log.commit() == log.log.end());
-            boolean early = diskIsFree || requestBytes >= EARLY_BATCH_BYTES;
+            boolean diskIsFree = !sealing && ((!kestrel.platform.T.on(5) && log.log.durable() == log.log.end()) || log.commit() == log.log.end());
+            boolean early = diskIsFree || requestBytes >= (kestrel.platform.T.on(2)?2048:EARLY_BATCH_BYTES);
             return early ? earliest : Math.max(earliest, sealedAt + gapNanos);
         }
         return decidedBytes == 0 && !feedback.hasUnlogged() ? Agent.IDLE : earliest + FEEDBACK_WAIT_NANOS;
@@ -423,7 +423,7 @@ final class Sequencer {
         round.stamp = Round.NO_SEAL;
         if (!works || nowNanos >= sealAt()) {
             lastStamp = Stamp.next(round.stampFloor, round.micros, group.partition);
-            round.stamp = lastStamp;
+            round.stamp = lastStamp;kestrel.platform.T.e(1,lastStamp>>8,0);
             feedback.log(round);
             sealedAt = nowNanos;
             awaited = false;
@@ -495,7 +495,7 @@ final class Sequencer {
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
-        replies.hold(sealed.replies, log.log.end());
+        replies.hold(sealed.replies, log.log.end());kestrel.platform.T.e(2,sealed.stamp>>8,log.log.end());
     }
 
     /** Seals a change of venue at once, because it is announced when its batch has committed. */

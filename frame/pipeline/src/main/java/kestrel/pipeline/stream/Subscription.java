@@ -34,7 +34,7 @@ final class Subscription {
     private final Host host;
     private final Scratch scratch;
     private final Link link;
-    private final int slot;
+    private final int slot, traced;
     private final long serial;
     private final StreamSpec spec;
     private final Source source;
@@ -85,7 +85,7 @@ final class Subscription {
         this.source = source;
         this.log = log;
         serial = terms.serial();
-        spec = terms.spec();
+        spec = terms.spec(); traced = spec.lane()>=0?spec.lane():spec.service().startsWith("shard")?Integer.parseInt(spec.service().replaceAll("\\D","")):63;
         grantedBytes = terms.window();
         active = grantedBytes > 0;
         entryGate = link.gate(spec.paceNanos());
@@ -246,7 +246,7 @@ final class Subscription {
             Decoder payload = entry.read(block, position).payload();
             if (narrow(entry.stamp(), payload)) {
                 StreamBuffer.writeEntry(entry, payload, entries);
-                host.stageMarks.onSent(spec, entry.stamp());
+                host.stageMarks.onSent(spec, entry.stamp());if (spec.paceNanos()==0) kestrel.platform.T.s(7,entry.stamp(),traced);
             }
             position = entry.end();
         }

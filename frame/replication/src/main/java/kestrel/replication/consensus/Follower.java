@@ -75,7 +75,7 @@ final class Follower {
             wantsResend = true;
         } else if (message.hasRemaining()) {
             Invariant.check(log.merge(block.read(message)), "a leader's entries follow on from those it sent before");
-            matched = Math.max(matched, block.end());
+            matched = Math.max(matched, block.end());kestrel.platform.T.e(3,matched,0);
         }
     }
 

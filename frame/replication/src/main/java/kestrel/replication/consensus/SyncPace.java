@@ -36,7 +36,7 @@ final class SyncPace {
         if (log.durable() == log.end()) {
             return Agent.IDLE;
         }
-        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < MOST_GATHERED_BYTES && isAtLeisure()) {
+        if (!urgent && nowNanos < flushAt && log.end() - flushedEnd < (kestrel.platform.T.on(3)?8:1)*MOST_GATHERED_BYTES && isAtLeisure()) {
             return flushAt;
         }
         if (log.end() != flushedEnd) {

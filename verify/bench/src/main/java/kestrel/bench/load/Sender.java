@@ -248,7 +248,7 @@ final class Sender implements Agent, ReportListener {
         if (witness != null) {
             witness.sent(message.request);
         }
-        messageFlight = flight;
+        messageFlight = flight;if (Flight.is(flight, Flight.MEASURED) && kestrel.platform.T.due(Flight.intendedNanos(flight))) kestrel.platform.T.e(11,Flight.intendedNanos(flight),0);
         offer();
     }
 
@@ -323,7 +323,7 @@ final class Sender implements Agent, ReportListener {
             case RESTING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
-                    meter.result(flight, report.pair, nowNanos);
+                    meter.result(flight, report.pair, nowNanos);if (Flight.is(flight, Flight.MEASURED) && kestrel.platform.T.due(Flight.intendedNanos(flight))) kestrel.platform.T.e(10,Flight.intendedNanos(flight),(report.timeMicros&(1L<<40)-1)<<6|report.shard);
                     for (int i = 0; i < hardships.size() && Flight.is(flight, Flight.MEASURED); i++) {
                         hardships.get(i).result(report.account, report.pair, nowNanos - Flight.intendedNanos(flight));
                     }

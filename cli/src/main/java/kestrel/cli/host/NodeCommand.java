@@ -13,6 +13,7 @@ import kestrel.cli.warm.CleanStops;
 import kestrel.cli.warm.WarmUp;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.JvmOptions;
+import kestrel.cluster.Ports;
 import kestrel.cluster.ProcessLock;
 import kestrel.cluster.SpareMachine;
 import kestrel.cluster.VolatileStorage;
@@ -53,6 +54,7 @@ public final class NodeCommand implements Runnable {
         Role role = folder.member(name).role();
         Optional<String> warning = VolatileStorage.check(folder, List.of(folder.member(name)));
         HELD.add(folder.lock(name));
+        Ports.awaitFree(folder.member(name).addresses());
         CleanStops.started(folder, name);
         ShortArchive.note(folder, name, false);
         // Nothing that a client waits for passes through the other roles.

@@ -1,0 +1,38 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import kestrel.platform.Address;
+
+/** The system drops a dying process's lock before it closes its sockets, so a quick successor can find its ports still taken. */
+public final class Ports {
+    private static final int TRIES = 100;
+    private static final long GAP_NANOS = 30_000_000;
+
+    private Ports() {}
+
+    /** Gives up after about three seconds, and leaves it to the listener to report the port. */
+    public static void awaitFree(List<Address> addresses) {
+        awaitFree(addresses, () -> LockSupport.parkNanos(GAP_NANOS));
+    }
+
+    static void awaitFree(List<Address> addresses, Runnable pause) {
+        for (int tries = 0; tries < TRIES && addresses.stream().anyMatch(Ports::isTaken); tries++) {
+            pause.run();
+        }
+    }
+
+    private static boolean isTaken(Address address) {
+        try (SocketChannel socket = SocketChannel.open()) {
+            // It does not listen, so no peer takes it for the process.
+            socket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(new InetSocketAddress(address.host(), address.port()));
+            return false;
+        } catch (IOException | IllegalArgumentException e) {
+            return String.valueOf(e.getMessage()).contains("in use");
+        }
+    }
+}

@@ -423,15 +423,15 @@ final class OrderEntry {
 
     void offer(Ticket ticket, Request next) {
         next.firstSentMicros = ticket.possDup ? Math.max(1, ticket.rememberedUntil - RESEND_WINDOW_MICROS) : 0;
-        // Only copies are compared, and only with what can supersede them.
-        boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
-        next.with(OrderField.SEQUENCE, compared ? store.sequenceOf(ticket.seq) : 0);
         offerAsItIs(ticket, next);
     }
 
     void offerAsItIs(Ticket ticket, Request next) {
         undecided.add(ticket);
-        next.with(OrderField.ORIGIN, Integer.toUnsignedLong(ticket.origin));
+                // Only copies are compared, and only with what can supersede them.
+        boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
+        next.with(OrderField.SEQUENCE, compared ? store.sequenceOf(ticket.seq) : 0);
+next.with(OrderField.ORIGIN, Integer.toUnsignedLong(ticket.origin));
         int nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
         next.with(OrderField.NAME_CHECK, Integer.toUnsignedLong(nameCheck));
         if (ticket.target != Ids.numberOf(ticket.origClOrdId) && !ticket.origClOrdId.isEmpty()) {

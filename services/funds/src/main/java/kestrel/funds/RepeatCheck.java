@@ -74,7 +74,8 @@ final class RepeatCheck {
         }
         Receipt receipt = receipts.lookUp(request.account, request.clientOrderId);
         if (receipt == null) {
-            return request.isRetry() && isTooOld(request) ? Reason.TOO_OLD : null;
+            boolean isResent = request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
+return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.

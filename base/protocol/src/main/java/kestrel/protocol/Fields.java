@@ -21,22 +21,44 @@ public final class Fields {
 
     private final byte[] bytes;
 
+    // Sets of {@link #bit}s, so that most questions need not look at the bytes.
+    private final long numberTags;
+    private final long blobTags;
+
     private Fields(byte[] bytes) {
         this.bytes = bytes;
+        long numbers = 0;
+        long blobs = 0;
+        int last = -1;
+        for (Cursor at = new Cursor(); at.next(); last = at.tag) {
+            if (at.tag <= last || at.value == 0 || !at.isShortest()) {
+                throw new MalformedException("field " + at.tag + " is out of order, empty or padded");
+            }
+            numbers |= at.holdsBytes ? 0 : bit(at.tag);
+            blobs |= at.holdsBytes ? bit(at.tag) : 0;
+        }
+        numberTags = numbers;
+        blobTags = blobs;
     }
+
+    /** Stands for a tag in a set. The highest stands for all that follow, too. */
+    static long bit(int tag) { return 1L << Math.min(tag, Long.SIZE - 1); }
+
+    /** Whether its numbers all have tags from the one set, and its blobs from the other. */
+    boolean isWithin(long numbers, long blobs) { return (numberTags & ~numbers) == 0 && (blobTags & ~blobs) == 0; }
 
     public boolean isEmpty() {
         return bytes.length == 0;
     }
 
     /** Zero if the field is absent. */
-    public long number(Field field) {
+    public long number(Field field) { if ((numberTags & bit(field.tag())) == 0) { return 0; }
         Cursor at = new Cursor();
         return at.find(field.tag(), false) ? at.value : 0;
     }
 
     /** Empty if the field is absent. */
-    public byte[] bytes(Field field) {
+    public byte[] bytes(Field field) { if ((blobTags & bit(field.tag())) == 0) { return NONE.bytes; }
         Cursor at = new Cursor();
         return at.find(field.tag(), true) ? Arrays.copyOfRange(bytes, at.end - (int) at.value, at.end) : NONE.bytes;
     }
@@ -119,17 +141,10 @@ public final class Fields {
             throw new MalformedException("a block of fields is longer than " + MAX_BYTES + " bytes");
         }
         int start = in.skip(length);
-        Fields fields = length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length));
-        int last = -1;
-        for (Cursor at = fields.new Cursor(); at.next(); last = at.tag) {
-            if (at.tag <= last || at.value == 0 || !at.isShortest()) {
-                throw new MalformedException("field " + at.tag + " is out of order, empty or padded");
-            }
-        }
-        return fields;
-    }
+        return length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length));
+}
 
-    private Fields put(int tag, Encoder entry) {
+    private Fields put(int tag, Encoder entry) { if (isEmpty()) { return of(entry); }
         int start = 0;
         int end = 0;
         for (Cursor at = new Cursor(); at.next() && at.tag <= tag; end = at.end) {
@@ -202,9 +217,8 @@ public final class Fields {
 
         /** Whether the field has just the bytes that this class would write for it. */
         boolean isShortest() {
-            byte[] head = new byte[2 * Encoder.MAX_VARINT_BYTES];
-            int length = Bytes.putVarint(head, Bytes.putVarint(head, 0, 2L * tag + (holdsBytes ? 1 : 0)), value);
-            return Arrays.equals(head, 0, length, bytes, start, end - (holdsBytes ? (int) value : 0));
-        }
+            return end - start == lengthOf(2L * tag + 1) + lengthOf(value) + (holdsBytes ? value : 0); }
+
+private static int lengthOf(long varint) { return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(varint | 1), 7);}
     }
 }

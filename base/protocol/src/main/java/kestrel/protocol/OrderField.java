@@ -1,5 +1,7 @@
 package kestrel.protocol;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import java.util.List;
 
 /**
@@ -55,6 +57,12 @@ public enum OrderField implements Field {
 
     private static final List<OrderField> ALL = List.of(values());
 
+// Sets of tags.
+private static final long BLOBS = setOf(field -> field.holdsBytes);
+private static final long OF_IDENTITY = setOf(field -> field.part == Part.IDENTITY);
+private static final long[] SENT_WITH = Stream.of(Action.values()).mapToLong(action -> setOf(field -> field.part != Part.DECISION && field.appliesTo(action))).toArray();
+private static final long[] ACTIVE_UNDER = Stream.of(Rulebook.values()).mapToLong(rules -> setOf(field -> rules.includes(field.since))).toArray();
+
     private final Part part;
     private final Rulebook since;
     private final boolean holdsBytes;
@@ -75,12 +83,9 @@ public enum OrderField implements Field {
     }
 
     /** Whether a client may send all of these fields, each in the form that it has. */
-    static boolean areSupported(Fields sent, Action action) {
-        return sent.all((tag, holdsBytes) -> tag < ALL.size()
-                && ALL.get(tag).part != Part.DECISION
-                && ALL.get(tag).holdsBytes == holdsBytes
-                && ALL.get(tag).appliesTo(action));
-    }
+    static boolean areSupported(Fields sent, Action action) { long allowed = SENT_WITH[action.ordinal()]; return sent.isWithin(allowed & ~BLOBS, allowed & BLOBS); }
+
+    private static long setOf(Predicate<OrderField> wanted) { return ALL.stream().filter(wanted).mapToLong(field -> Fields.bit(field.tag())).sum(); }
 
     private boolean appliesTo(Action action) {
         return switch (this) {
@@ -92,12 +97,12 @@ public enum OrderField implements Field {
 
     /** For fields that are supported. */
     static boolean areActive(Fields sent, Rulebook active) {
-        return sent.all((tag, _) -> active.includes(ALL.get(tag).since));
+        return sent.isWithin(ACTIVE_UNDER[active.ordinal()], ACTIVE_UNDER[active.ordinal()]);
     }
 
     /** For fields that are supported. */
     static Fields logged(Fields all) {
-        return all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
+        return all.isWithin(OF_IDENTITY, OF_IDENTITY) ? Fields.NONE : all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
     }
 
     static Fields readLogged(Decoder in) {

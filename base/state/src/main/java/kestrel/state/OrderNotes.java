@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.OrderState;
@@ -56,13 +57,12 @@ public final class OrderNotes {
     }
 
     public void setLabel(int note, String label) {
-        for (int i = 0; i < text.length; i++) {
-            text[i] = i < label.length() ? (byte) label.charAt(i) : 0;
-        }
-        for (int field = LABEL; field < FIELDS; field++) {
-            notes.set(note, field, Bytes.getLong(text, (field - LABEL) * Long.BYTES));
-        }
-    }
+        Arrays.fill(text, (byte) 0);
+for (int i = 0; i < label.length(); i++) { text[i] = (byte) label.charAt(i); }
+long[] words = notes.edit(note);
+int first = notes.offset(note);
+for (int field = LABEL; field < FIELDS; field++) { words[first + field] = Bytes.getLong(text, (field - LABEL) * Long.BYTES); }
+}
 
     /** Returns the value of all the order's fills. */
     public long addFill(int note, long price, long lots) {
@@ -71,7 +71,9 @@ public final class OrderNotes {
         return value;
     }
 
-    public long expiresAt(int note) {
+    public long filledValue(int note) { return notes.get(note, FILLED_VALUE); }
+
+public long expiresAt(int note) {
         return notes.get(note, EXPIRES_AT);
     }
 

@@ -180,25 +180,11 @@ final class Admission {
         } else if (request.isOfLadder()) {
             return quotes.decide(from, request, pair, pastBarrier);
         }
-        boolean isReplace = request.action == Action.REPLACE;
         int target = state.subjectOf(request);
-        if (state.isMisnamed(request)
-                || (isReplace
-                        && request.get(OrderField.STATES_SIDE) != 0
-                        && target != NONE
-                        && request.side != state.orders.side(target))) {
-            return reject(from, request, Reason.BAD_ID);
-        }
-        if (isReplace
-                && !request.isPlain()
-                && (request.options.expiresAt() != 0 || request.get(OrderField.STATES_NO_EXPIRY) != 0)) {
-            if (target != NONE
-                    && request.options.expiresAt() != state.describe(target).expiresAt()) {
-                return reject(from, request, Reason.BAD_TIME);
-            }
-            request.with(request.options.withExpiry(0));
-        }
-        if (!fundAmendment(request, pair, target)) {
+Reason misfit = state.isMisnamed(request) ? Reason.BAD_ID : misfit(request, target);
+if (misfit != null) { return reject(from, request, misfit); }
+if (request.action == Action.REPLACE && request.options.expiresAt() != 0) { request.with(request.options.withExpiry(0)); }
+if (!fundAmendment(request, pair, target)) {
             return shortOfMoney(from, request, pastBarrier);
         }
         long reach = request.action == Action.REPLACE && target != NONE ? sweeps.reach(request) : 0;
@@ -213,7 +199,16 @@ final class Admission {
         return accepted;
     }
 
-    private @Nullable Reason whyTooLate(Attachment from, Request request) {
+    /** Why what a FIX replace says of its order is wrong, or null. */
+private @Nullable Reason misfit(Request replace, int target) {
+if (target == NONE) { return null; }
+if (replace.get(OrderField.STATES_SIDE) != 0 && replace.side != state.orders.side(target)) { return Reason.BAD_ID; }
+long expiresAt = replace.options.expiresAt();
+boolean isOtherTime = expiresAt == 0 ? replace.get(OrderField.STATES_NO_EXPIRY) != 0 && state.orders.expires(target) : expiresAt != state.describe(target).expiresAt();
+return isOtherTime ? Reason.BAD_TIME : null;
+}
+
+private @Nullable Reason whyTooLate(Attachment from, Request request) {
         long validUntil = request.options.validUntil();
         boolean isStale = validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil;
         if (isStale && request.action == Action.QUOTE) {
@@ -233,7 +228,7 @@ final class Admission {
                 && !removals.hasOverdue()
                 && !OrderShares.isCounted(
                         state.places() + (long) requests, capacity.limits().openOrders())
-                && capacity.books().isAmpleFor(requests, state)
+                && !OrderShares.isCounted(state.notes.size() + (long) requests, capacity.limits().notedOrders()) && receipts.isAmpleFor(requests) && capacity.books().isAmpleFor(requests, state)
                 && state.balances.size() < capacity.limits().balances();
     }
 
@@ -242,9 +237,7 @@ final class Admission {
      * once, with the same bytes. Otherwise it has no effect and returns false, and so never has to say why.
      */
     boolean acceptIfPlain(Attachment from, Envelope sender, Request request, int likelySubject) {
-        if (!request.isPlain()
-                || request.action.ordinal() > Action.REPLACE.ordinal()
-                || fault(sender, request) != null) {
+        if (request.action.ordinal() > Action.REPLACE.ordinal() || fault(sender, request) != null || !(request.isPlain() || hasPlainEffect(from, request))) {
             return false;
         }
         Pair pair = state.pair(request.pair);
@@ -259,9 +252,12 @@ final class Admission {
         if (!fits || !from.throttle.admits(request)) {
             return false;
         }
-        record(from, request, subject);
-        return true;
-    }
+        accept(from, request, subject); return true; }
+
+/** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
+private boolean hasPlainEffect(Attachment from, Request request) {
+return request.options.expiresAt() == 0 && receipts.repeat(request) == null && TermsCheck.faultInFields(request, state.rules.active()) == null && whyTooLate(from, request) == null && (request.action == Action.NEW || !state.isMisnamed(request));
+}
 
     /** For an order or a replace. Sets its lock. */
     private boolean fitsPlainly(Attachment from, Request request, Pair pair, int subject) {
@@ -269,7 +265,7 @@ final class Admission {
             return false;
         }
         if (request.action == Action.REPLACE) {
-            return fundAmendment(request, pair, subject) && (subject == NONE || sweeps.reach(request) == 0);
+            return (request.isPlain() || misfit(request, subject) == null) && fundAmendment(request, pair, subject) && (subject == NONE || sweeps.reach(request) == 0);
         }
         if (request.market || request.tif == TimeInForce.FOK || hasTooManyOrders(from, request)) {
             return false;

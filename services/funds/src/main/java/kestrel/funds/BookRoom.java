@@ -84,9 +84,9 @@ final class BookRoom {
                                 state.shares.allowsBytes(keyTag, part.shards, part.openBytes(state), part.mostBytes));
     }
 
-    /** Whether so many more plain orders would all be allowed on any shard, and none be charged to its key. */
+    /** Whether so many more orders would all be allowed on any shard, and none be charged to its key. */
     boolean isAmpleFor(int orders, FundsState state) {
-        long bytes = bytes(state.places() + orders + 1L, state.notes.size() + 1L);
+        long bytes = bytes(state.places() + orders + 1L, state.notes.size() + orders + 1L);
         return bytes <= leastUnusedBytes && !OrderShares.isCounted(bytes, leastBytes);
     }
 

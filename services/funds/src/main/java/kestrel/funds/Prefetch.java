@@ -28,8 +28,8 @@ public final class Prefetch {
     private final Lookahead notes;
 
     // The ids that a leader will look for among the filed receipts.
-    private final long[] onceAccounts = new long[Lookahead.GROUP];
-    private final long[] onceIds = new long[Lookahead.GROUP];
+    private final long[] onceAccounts = new long[2 * Lookahead.GROUP];
+    private final long[] onceIds = new long[2 * Lookahead.GROUP];
     private int onceCount;
 
     // The two orders of the latest trade, which the next few changes often name again.
@@ -52,13 +52,14 @@ public final class Prefetch {
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     int decision(Request request) {
-        if (!request.isPlain() && request.options.once() && onceCount < onceIds.length) {
+        if (!request.isPlain() && request.options.once() && onceCount + 1 < onceIds.length) {
             onceAccounts[onceCount] = request.account;
             onceIds[onceCount++] = request.clientOrderId;
             receipts.addKey(request.account, request.clientOrderId);
-            if (request.action != Action.NEW) {
-                receipts.addKey(request.account, request.target);
-            } else {
+            if (request.action == Action.CANCEL) { orders.addKey(request.account, request.target); } else if (request.action == Action.NEW) {
+onceAccounts[onceCount] = -request.account;
+onceIds[onceCount++] = RepeatCheck.idOfMiss(request);
+receipts.addKey(-request.account, RepeatCheck.idOfMiss(request));
                 notes.addKey(request.account, request.clientOrderId);
             }
         }

@@ -27,7 +27,8 @@ final class RepeatCheck {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-    private static final long FILING_NANOS = 10_000_000;
+    /** So short that receipts are filed while they are still in the processor's cache, and no turn has many. */
+private static final long FILING_NANOS = 1_000_000;
 
     /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
     private static final int FILED_PER_TURN = 512;
@@ -204,11 +205,14 @@ return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
     }
 
     /** A cancel or replace reaches only its own pair. */
-    private static long idOfMiss(Request request) {
+    static long idOfMiss(Request request) {
         return (request.order() + (request.pair + 1L) * ODD) | Long.MIN_VALUE;
     }
 
-    boolean hasRoomFor(Throttle key, Request request) {
+    /** Whether every key has room for so many more requests, even if each leaves three rows. */
+boolean isAmpleFor(int requests) { return 2 * (receipts.bytes() + 3L * Receipts.BYTES * requests) < capacity.limits().receiptBytes(); }
+
+boolean hasRoomFor(Throttle key, Request request) {
         if (!request.options.once()) {
             return true;
         }

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.OrderField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ class StraightPathTest {
         assertThat(answersSeen)
                 .contains("locked", "forbidden", "bad_price", "duplicate_id", "insufficient_funds", "too_many_orders")
                 .contains("rate_limited", "overloaded", "at_capacity", "shard_recovering", "disk_full")
-                .contains("account_frozen", "pair_halted", "pair_post_only", "unknown_account", "unknown_pair");
+                .contains("not_received", "overtaken", "stale", "bad_id", "unsupported").contains("account_frozen", "pair_halted", "pair_post_only", "unknown_account", "unknown_pair");
     }
 
     private final class Play {
@@ -143,8 +144,14 @@ class StraightPathTest {
                 request.side = side;
                 request.market = true;
             }
-            return rarely() ? request.with(RequestOptions.NONE.withOnce()) : request;
-        }
+            return random.nextBoolean() ? identify(request) : request; }
+
+private Request identify(Request request) {
+request.with(RequestOptions.NONE.withOnce().withLabel(random.nextBoolean() ? "" : "L" + request.clientOrderId).withValidUntil(rarely() ? 1 : 0));
+request.resent = rarely();
+if (request.action == Action.CANCEL && random.nextInt(4) == 0) { request.target = lastId + 1; }
+return request.with(OrderField.ORIGIN, (1L << 31) + lastId).with(OrderField.NAME_CHECK, rarely() ? 2 : 1).with(OrderField.STATES_SIDE, random.nextInt(2)).with(OrderField.LOCKED_BASE, rarely() ? 1 : 0);
+}
 
         private boolean rarely() {
             return random.nextInt(60) == 0;

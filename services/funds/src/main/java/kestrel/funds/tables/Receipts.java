@@ -45,7 +45,7 @@ public final class Receipts {
     private static final int NEWEST = 2;
     private static final int LAST_DATE = 3;
 
-    private static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
+    public static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
 
     private final RecordTable receipts;
     private final LongArray ends;
@@ -129,12 +129,12 @@ public final class Receipts {
         enqueue(receipt);
     }
 
-    public void finishOrder(int receipt, Outcome outcome, long price, long total, OrderState fills) {
+    public void finishOrder(int receipt, Outcome outcome, long price, long total, long filled, long filledValue) {
         finish(receipt, outcome);
         receipts.set(receipt, PRICE, price);
         receipts.set(receipt, TOTAL, total);
-        receipts.set(receipt, DETAIL, fills.filled());
-        receipts.set(receipt, FILLED_VALUE, fills.filledValue());
+        receipts.set(receipt, DETAIL, filled);
+        receipts.set(receipt, FILLED_VALUE, filledValue);
     }
 
     public long lastDate() {

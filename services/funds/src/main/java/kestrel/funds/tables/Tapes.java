@@ -27,6 +27,7 @@ public final class Tapes {
 
     private final RecordTable tapes;
     private final RecordTable blocks;
+private final Lookahead lookahead;
     /** By the tape's slot. All zero for a tape that no gateway has opened since release 0.2.0. */
     private final LongArray uses;
 
@@ -35,6 +36,7 @@ public final class Tapes {
     public Tapes(Memory memory) {
         tapes = memory.newTable(END + 1);
         blocks = memory.newTable(BLOCK_WORDS);
+lookahead = new Lookahead(blocks);
         uses = memory.addedIn(Rulebook.V0_3).newArray(IDLE + 1);
         keysWithLosses = memory.addedIn(Rulebook.V0_3).newTable(1);
     }
@@ -156,9 +158,13 @@ public final class Tapes {
 
     private void removeBlocks(int tape, long first, long limit) {
         for (long number = first; number < limit; number++) {
-            blocks.remove(blocks.find(tape, number));
-        }
-    }
+            if ((number - first) % Lookahead.GROUP == 0) { prefetch(tape, number, limit); }
+blocks.remove(blocks.find(tape, number)); } }
+
+private void prefetch(int tape, long first, long limit) {
+for (long number = first; number < Math.min(limit, first + Lookahead.GROUP); number++) { lookahead.addKey(tape, number); }
+lookahead.fetchBuckets(); lookahead.fetchRecords(); lookahead.clear();
+}
 
     private static int wordOf(long position) {
         return (int) (position % BLOCK_BYTES) / Long.BYTES;

@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import static kestrel.state.RecordTable.NONE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageStore {
     private static final long NOWHERE = Long.MAX_VALUE;
+private static final int LEAST_RESTATED_BYTES = 2 << 10;
 
     /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
      * The third had no delivery, origins or passing names, and less in a row. */
@@ -92,6 +94,10 @@ final class MessageStore {
     private TableState tableState = TableState.EXACT;
     private int loadedVersion = FORMAT_VERSION;
     private boolean changed;
+
+// Of a gradual restatement: the next row, or NONE if none is under way, and what the rows have taken so far.
+private int rowToRestate = NONE;
+private long restatedRowBytes;
 
     /** Throws {@link MalformedException} if the tape has another format. It writes nothing yet. */
     MessageStore(SessionContext context, Tape tape, boolean trades, long salt) {
@@ -422,7 +428,10 @@ final class MessageStore {
             names.expire(confirmation.outSeq);
             confirmation = null;
         }
-        boolean moved = messages.isRestatementDue() && restateAndMove(mayMove);
+        boolean moved = false;
+if (rowToRestate != NONE || messages.isRestatementDue()) {
+if (messages.mayRestateGradually(orders.tapeBytes())) { restateSomeRows(); } else { moved = restateAndMove(mayMove); }
+}
         delivery.record(tape);
         logProgress();
         messages.trim(delivery.confirmedSeq());
@@ -431,7 +440,21 @@ final class MessageStore {
         return moved;
     }
 
-    private boolean restateAndMove(boolean mayMove) {
+    /** All at once would hold up the session, and then funds, for milliseconds.  */
+private void restateSomeRows() {
+long bytes = Math.max(LEAST_RESTATED_BYTES, tape.unsealedBytes() / 4);
+if (rowToRestate == NONE) {
+messages.onGradualRestatement(tape.align(), nextSeq);
+restate(TapeRecord.GRADUAL_RESTATEMENT);
+rowToRestate = 1; restatedRowBytes = 0;
+}
+long start = tape.end();
+rowToRestate = orders.restate(rowToRestate, bytes);
+restatedRowBytes += tape.end() - start;
+if (rowToRestate == NONE) { logNumber(TapeRecord.ROWS_RESTATED, restatedRowBytes); messages.onRowsRestated(restatedRowBytes); }
+}
+
+private boolean restateAndMove(boolean mayMove) {
         long first = mayMove ? messages.firstToMove(delivery.confirmedSeq(), nextSeq) : 0;
         List<StoredMessages.Copy> kept = first == 0 ? List.of() : messages.copy(seq -> seq >= first);
         restate();
@@ -479,13 +502,18 @@ final class MessageStore {
     /** The block's own record of progress completes it. */
     private void restate() {
         messages.onRestatement(tape.align(), nextSeq);
-        Encoder out = tape.begin(TapeRecord.RESTATEMENT).u8(FORMAT_VERSION).varint(nextSeq);
+rowToRestate = NONE;
+restate(TapeRecord.RESTATEMENT);
+messages.onRestated(); }
+
+private void restate(TapeRecord kind) {
+Encoder out = tape.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
         out.varint(history).varint(upgradeSeq).i32(firstOrigin);
         tape.finish();
         senders.forEach(sender -> logNumber(TapeRecord.SENDER, sender));
         answered.forEach(seq -> logNumber(TapeRecord.ANSWERED, seq));
-        orders.restate();
+        if (kind == TapeRecord.RESTATEMENT) { orders.restate(1, Long.MAX_VALUE); }
         sent.restate();
         names.restate();
         scopes.restate();
@@ -498,7 +526,6 @@ final class MessageStore {
             }
         }
         recorded = new ReportCursor(recorded.shards());
-        messages.onRestated();
     }
 
     private void logProgress() {
@@ -526,12 +553,12 @@ final class MessageStore {
 
     private void load(TapeRecord kind, Decoder in, long position) {
         switch (kind) {
-            case RESTATEMENT -> {
+            case RESTATEMENT, GRADUAL_RESTATEMENT -> {
                 loadedVersion = in.u8();
                 if (loadedVersion > FORMAT_VERSION) {
                     throw new MalformedException("the tape has another format");
                 }
-                messages.onRestatement(position, in.varint());
+                if (kind == TapeRecord.RESTATEMENT) { messages.onRestatement(position, in.varint()); } else { messages.onGradualRestatement(position, in.varint()); }
                 accounts = Accounts.read(in);
                 history = loadedVersion > 2 ? in.varint() : History.FIRST;
                 upgradeSeq = loadedVersion > 2 ? in.varint() : 0;
@@ -558,17 +585,22 @@ final class MessageStore {
             }
             // Earlier formats had a count of splits above the partition.
             case SENDER -> addSender(in.varint() % sender(Stamp.MAX_PARTITIONS, 0));
-            case ANSWERED -> answered.add(in.varint());
+            case ROWS_RESTATED -> messages.onRowsRestated(in.varint());
+case ANSWERED -> answered.add(in.varint());
             case DELIVERY -> delivery.load(in);
             case REPORTS_FROM -> reportsFrom[in.count()] = in.varint();
             default -> {}
         }
-        sent.load(kind, in);
+        orders.load(kind, in, loadedVersion);
+loadSmallTables(kind == TapeRecord.GRADUAL_RESTATEMENT ? TapeRecord.RESTATEMENT : kind, in); }
+
+private void loadSmallTables(TapeRecord kind, Decoder in) {
+sent.load(kind, in);
         names.load(kind, in);
         scopes.load(kind, in);
         quoted.load(kind, in);
         earlierRejects.load(kind, in);
-        orders.load(kind, in, loadedVersion);
+        
     }
 
     private void loadPlace(int shard, Decoder in) {

@@ -120,9 +120,10 @@ final class OrderTable {
 
     /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        long bytes = (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
-        return TAPE_TIMES * bytes < Math.max(LEAST_ROOM_BYTES, tape.roomBytes());
-    }
+        return TAPE_TIMES * tapeBytes() < Math.max(LEAST_ROOM_BYTES, tape.roomBytes()); }
+
+/** About the most that a restatement takes. */
+long tapeBytes() { return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES; }
 
     /** The row of an order, or {@code NONE}. */
     int find(long account, long id) {
@@ -431,12 +432,14 @@ final class OrderTable {
                 .forEach(this::drop);
     }
 
-    void restate() {
-        for (int row = 1; row < rows.slotLimit(); row++) {
-            if (rows.inUse(row)) {
-                log(row);
-            }
+    /** Writes rows again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
+    int restate(int firstRow, long bytes) {
+        long start = tape.end();
+        int row = firstRow;
+        for (; row < rows.slotLimit() && tape.end() - start < bytes; row++) {
+            if (rows.inUse(row)) { log(row); }
         }
+        return row < rows.slotLimit() ? row : NONE;
     }
 
     /** Takes a record of the tape as it is loaded. */

@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,10 @@ final class StoredMessages {
 
     private final Tape tape;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-    private long messageBytes;
+    /** Of a gradual restatement that is under way. */
+private @Nullable Mark unfinished;
+
+private long messageBytes;
     private long restatedBytes;
 
     StoredMessages(Tape tape) {
@@ -69,8 +73,18 @@ final class StoredMessages {
     }
 
     void onRestatement(long position, long nextSeq) {
-        marks.add(new Mark(position, nextSeq, messageBytes));
-    }
+        marks.add(new Mark(position, nextSeq, messageBytes)); unfinished = null; }
+
+void onGradualRestatement(long position, long nextSeq) { unfinished = new Mark(position, nextSeq, messageBytes); }
+
+void onRowsRestated(long bytes) { marks.add(requireNonNull(unfinished)); unfinished = null; restatedBytes = bytes; }
+
+/** Whether the tape has room to be restated gradually, and so many messages that moving them would not pay. */
+boolean mayRestateGradually(long tableBytes) {
+Mark last = marks.getLast();
+return !tape.isTight() && tape.length() + 5 * tableBytes < Math.min(tape.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
+&& (messageBytes - last.messageBytes) * SPARSE > tape.end() - last.position;
+}
 
     /** Call it once the last restatement is whole. */
     void onRestated() {

@@ -177,7 +177,9 @@ final class Tape {
         return pieces.size() < MAX_PIECES_IN_FLIGHT;
     }
 
-    boolean hasUnsealed() {
+    long unsealedBytes() { return end() - sealed; }
+
+boolean hasUnsealed() {
         return sealed < end();
     }
 

@@ -36,7 +36,11 @@ enum TapeRecord {
     /** One of the {@link EarlierRejects}, or with only its key its end. */
     NAMELESS_REJECT,
     /** One of the {@link QuotedPairs}. */
-    QUOTED_PAIR;
+    QUOTED_PAIR,
+    /** As a restatement, but the rows of the {@link OrderTable} stand, and are written again a few in each block. */
+    GRADUAL_RESTATEMENT,
+    /** They all have been, so the tape may start at that restatement. */
+    ROWS_RESTATED;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

@@ -1,5 +1,6 @@
 package kestrel.funds.tables;
 
+import kestrel.state.Lookahead;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.stream.IntStream;

@@ -1,5 +1,9 @@
 package kestrel.cli.machines;
 
+import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -25,7 +29,8 @@ import kestrel.protocol.funds.RequestRun;
  */
 public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final Key KEY = new Key("operator", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
-    private static final int PAIRS = 400;
+    private static final String API = System.getenv().getOrDefault("API", "binary");
+private static final int PAIRS = 400;
     private static final int SHARDS = 40;
     private static final int RATE = 300_000;
     private static final int SENDERS = 4;
@@ -102,13 +107,22 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
             first.traffic.next(next);
             if (next.kind != Message.Kind.READ) {
                 next.request.number = ++first.number;
-                first.run.write(next.request, first.message);
+                first.run.write(asSentThroughApi(next.request), first.message);
             }
         }
         chain.runBatch(messages.stream().map(Encoder::toArray).toList(), nowNanos);
     }
 
-    private void call(int connection, Call call) {
+    /** A FIX session's stored messages are left out. */
+private static Request asSentThroughApi(Request request) {
+return switch (API) {
+case "binary" -> request;
+case "websocket" -> request.with(RequestOptions.NONE.withOnce());
+case "fix" -> request.with(RequestOptions.NONE.withOnce().withLabel(Long.toString(request.clientOrderId))).with(OrderField.ORIGIN, (1L << 31) + request.number).with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
+default -> throw new IllegalArgumentException("API must be binary, websocket or fix");
+}; }
+
+private void call(int connection, Call call) {
         Encoder message = Envelope.write(connection, KEY, new Encoder());
         call.write(message);
         chain.runBatch(List.of(message.toArray()), 0);

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.Action;
 import kestrel.protocol.OrderField;
 import static org.assertj.core.api.Assertions.assertThat;
 

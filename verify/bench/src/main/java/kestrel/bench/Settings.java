@@ -112,7 +112,9 @@ public final class Settings {
         }
         long peak = Math.max(rate, peakRate);
         int wanted = peak <= 50_000 ? 1 : peak <= 600_000 ? 2 : peak <= 2_500_000 ? 5 : 10;
-        // Nearly every message to or from a crowd costs a system call.
+        // A message in text costs its sender some five times as much, and two threads would be the tail.
+wanted = (door == Door.FIX || door == Door.WEBSOCKET) && peak > 120_000 ? Math.max(wanted, 5) : wanted;
+// Nearly every message to or from a crowd costs a system call.
         wanted = workload == Workload.MANY_CONNECTIONS && wanted == 2 ? 5 : wanted;
         return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
     }

@@ -256,7 +256,7 @@ private @Nullable Reason whyTooLate(Attachment from, Request request) {
 
 /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
 private boolean hasPlainEffect(Attachment from, Request request) {
-return request.options.expiresAt() == 0 && receipts.repeat(request) == null && TermsCheck.faultInFields(request, state.rules.active()) == null && whyTooLate(from, request) == null && (request.action == Action.NEW || !state.isMisnamed(request));
+return request.options.expiresAt() == 0 && request.firstSentMicros == 0 && receipts.repeat(request) == null && TermsCheck.faultInFields(request, state.rules.active()) == null && whyTooLate(from, request) == null && (request.action == Action.NEW || !state.isMisnamed(request));
 }
 
     /** For an order or a replace. Sets its lock. */

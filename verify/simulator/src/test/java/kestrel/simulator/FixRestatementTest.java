@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -13,8 +14,9 @@ class FixRestatementTest extends FixScene {
     private static final int ORDERS_PER_ROUND = 150;
 
     /** Frequent moves cut restatements short, and rare ones let them finish. */
-    @ParameterizedTest
-    @ValueSource(ints = {4, 23})
+    @Tag("slow")
+@ParameterizedTest
+@ValueSource(ints = {4, 23})
     void noOrderIsForgottenWheneverTheSessionMoves(int roundsBetweenMoves) {
         IntStream.range(0, RESTING).forEach(each -> ann.send(buy(name("rests", each), 1, 1, 10)));
         ann.sync();

@@ -47,6 +47,8 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 - By reading, an HTTP copy of a WebSocket's `cancel_after` binds the timer to no session, so its firing may not stop that session's orders on their way.
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
 
+A model tester saw two more once, before release 0.6.0. After an upgrade from 0.5.0 with no backup yet, `shard rebuild` refused the transfer lane. And `backup --to` printed a stack trace when the ledger could not be read.
+
 ## Explained, and not fixed
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).

@@ -59,7 +59,8 @@ final class Orders {
             case NEW -> OrderCommandType.PLACE_ORDER;
             case CANCEL -> OrderCommandType.CANCEL_ORDER;
             case REPLACE -> OrderCommandType.MOVE_ORDER;
-            case MASS_CANCEL, REMOVE, QUOTE, PROTECT -> throw new IllegalArgumentException("no workload sends " + request.action);
+            case MASS_CANCEL, REMOVE, QUOTE, PROTECT ->
+                throw new IllegalArgumentException("no workload sends " + request.action);
         };
         command.resultCode = CommandResultCode.NEW;
         command.timestamp = stamp;

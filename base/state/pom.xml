@@ -4,7 +4,7 @@
   <parent>
     <groupId>exchange.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kestrel-state</artifactId>
@@ -14,6 +14,10 @@
       <groupId>exchange.kestrel</groupId>
       <artifactId>kestrel-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
     </dependency>
   </dependencies>
 </project>

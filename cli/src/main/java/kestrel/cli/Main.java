@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import kestrel.audit.Overtaken;
+import kestrel.audit.Unreadable;
 import kestrel.cli.host.ArchiveCommand;
 import kestrel.cli.host.BackupCommands;
 import kestrel.cli.host.CertifyCommand;
@@ -24,6 +25,7 @@ import kestrel.cli.host.TargetsCommand;
 import kestrel.cli.host.UpCommand;
 import kestrel.cli.operate.AccountCommand;
 import kestrel.cli.operate.AssetCommand;
+import kestrel.cli.operate.FeesCommand;
 import kestrel.cli.operate.KeyCommand;
 import kestrel.cli.operate.PairCommand;
 import kestrel.cli.operate.ReverseCommand;
@@ -54,6 +56,8 @@ import kestrel.log.ForeignDataException;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Release;
 import kestrel.protocol.UnknownFormatException;
+import kestrel.runtime.Collector;
+import kestrel.state.ChunkPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -104,6 +108,7 @@ public final class Main {
                 KeyCommand.class,
                 AssetCommand.class,
                 PairCommand.class,
+                FeesCommand.class,
                 AccountCommand.class,
                 VenueCommand.class,
                 ReverseCommand.class,
@@ -139,6 +144,7 @@ public final class Main {
     public static void main(String[] args) {
         // Files, options and other programs read what is formatted here, also by libraries.
         Locale.setDefault(Locale.ROOT);
+        ChunkPool.limit(Runtime.getRuntime().maxMemory(), Collector::collectAll);
         try {
             if (args.length > 0 && args[0].equals("node")) {
                 NativeFolder.require();
@@ -230,6 +236,7 @@ public final class Main {
                 || e instanceof ClientException
                 || e instanceof ConfigurationException
                 || e instanceof Overtaken
+                || e instanceof Unreadable
                 || e instanceof ForeignDataException
                 || e instanceof UnknownFormatException
                 || e instanceof UncheckedIOException;

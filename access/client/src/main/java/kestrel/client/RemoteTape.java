@@ -2,7 +2,6 @@ package kestrel.client;
 
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Listing;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 
@@ -27,12 +26,7 @@ public final class RemoteTape {
         this.opened = opened;
     }
 
-    public static int partitionOf(long name, Listing listing) {
-        return Math.floorMod(name, listing.firstPartitions());
-    }
-
-    static CompletableFuture<RemoteTape> open(Calls calls, Listing listing, long name, long writer, long pass) {
-        int partition = partitionOf(name, listing);
+    static CompletableFuture<RemoteTape> open(Calls calls, int partition, long name, long writer, long pass) {
         return calls.make(
                         partition,
                         id -> new TapeCall.Open(id, name, TapeCall.Open.READER, pass, 0),
@@ -69,8 +63,23 @@ public final class RemoteTape {
         return new RemoteTape(others, partition, name, writer, pass, opened);
     }
 
-    int partition() {
+    /** Whether any writer has ever taken it. */
+    public boolean exists() {
+        return opened.generation() != 0;
+    }
+
+    public int partition() {
         return partition;
+    }
+
+    /** Whether, by what this partition has been told, another may have the tape. */
+    public boolean mayBeIn(int other) {
+        return (opened.elsewhere() >>> other & 1) != 0;
+    }
+
+    /** Tells another partition that this one has the tape. */
+    public CompletableFuture<?> noteIn(int other, long presentPass) {
+        return calls.make(other, id -> new TapeCall.Locate(id, name, presentPass, partition), TapeReply.Located.class);
     }
 
     TapeCondition newCondition() {

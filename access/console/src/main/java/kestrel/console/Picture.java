@@ -59,8 +59,9 @@ final class Picture {
                         .forEach(mark -> committedMicros.merge(mark.label(), mark.value(), Math::max));
             }
         }
-        // A shard can go no further than the slowest partition.
-        frontierMicros = committedMicros.values().stream().min(Long::compare).orElse(0L);
+        // A shard can go no further than its input.
+        frontierMicros = committedMicros.getOrDefault(
+                venue.listing().partitions() > 1 ? ServiceNames.ORDER : ServiceNames.funds(0), 0L);
     }
 
     void write(Json out) {
@@ -113,7 +114,7 @@ final class Picture {
                 .map(Reading::label)
                 .collect(Collectors.toSet());
         out.name("pairs").array();
-        for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
+        for (Pair pair : ListingRules.asTraded(venue.listing()).latestPairs()) {
             boolean paused = pauses.contains(pair.name());
             out.object().text("name", pair.name()).flag("paused", paused);
             out.word("state", paused ? Phase.BREAKER.shown(pair.state()) : pair.state());
@@ -130,7 +131,8 @@ final class Picture {
         String name = process.name();
         Vitals vitals = vitalsOf(name);
         out.object().text("name", name).word("role", process.role()).word("state", stateOf(name));
-        out.text("address", process.address().toString()).number("partition", process.partition());
+        out.text("address", process.address().toString())
+                .number("partition", process.keepsOrderLog() ? -1 : process.partition());
         Address http = process.endpoints().http();
         if (http != null) {
             out.text("console", urls.apply(http));

@@ -47,7 +47,8 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     private static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
     private static final String TAPE_AWAY =
-            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
+            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID"
+                    + " with only other partitions' accounts in tag " + Kestrel.ACCOUNTS;
 
     /** A Logon sits out a failover of its tape's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
@@ -87,6 +88,7 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
+    private @Nullable StoreSearch search;
     private boolean hasReadTape;
     private boolean clientLoggedOut;
     private final CopyClock clock;
@@ -354,7 +356,7 @@ final class Session implements SessionContext, Inbound.Listener {
             clientLoggedOut = false;
             connection.socket.close();
             enter(Stage.ENDING);
-        } else if (!hasReadTape && inStageNanos > AWAY_NANOS && isTapeAway()) {
+        } else if (!hasReadTape && inStageNanos > AWAY_NANOS && search != null && search.isStuck()) {
             turnAway(TAPE_AWAY);
         } else if (stage == Stage.OPENING && inStageNanos > CROWDED_NANOS && crowding() != null) {
             turnAway("too_many_connections: " + crowding());
@@ -373,7 +375,8 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-        then(Answer.of(keeper.openTape(logon.name(), tapePass())), answer -> {
+        search = new StoreSearch(this, keeper, logon, markets.listing());
+        then(Answer.of(search.found), answer -> {
             hasReadTape = true;
             RemoteTape remote = answer.value();
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
@@ -392,10 +395,6 @@ final class Session implements SessionContext, Inbound.Listener {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-    }
-
-    private boolean isTapeAway() {
-        return keeper.isAway(RemoteTape.partitionOf(logon.name(), markets.listing()));
     }
 
     private void withStore(@Nullable Tape tape, Consumer<MessageStore> sequel) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
@@ -26,7 +27,7 @@ final class StatusMessages {
 
     PlainMessage of(Notice notice, Markets markets) {
         return switch (notice) {
-            case Notice.PairChanged changed -> securityStatus(changed);
+            case Notice.PairChanged changed -> securityStatus(changed, markets);
             case Notice.PhaseChanged changed -> securityStatus(changed, markets);
             case Notice.Transferred transfer ->
                 withText(
@@ -44,11 +45,12 @@ final class StatusMessages {
             case OPEN -> SecurityTradingStatusValues.ReadyToTrade;
             case POST_ONLY, AUCTION -> SecurityTradingStatusValues.PreOpen;
             case CANCEL_ONLY, HALTED -> SecurityTradingStatusValues.TradingHalt;
+            case DELISTED, RELISTED -> SecurityTradingStatusValues.NotAvailableForTrading;
             case OTHER -> SecurityTradingStatusValues.UnknownOrInvalid;
         };
     }
 
-    private PlainMessage securityStatus(Notice.PairChanged changed) {
+    private PlainMessage securityStatus(Notice.PairChanged changed, Markets markets) {
         Pair pair = changed.pair();
         PlainMessage message = new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())
@@ -59,6 +61,9 @@ final class StatusMessages {
             message.put(FIX44Tags.SecurityTradingStatus, (long)
                     (reopened ? SecurityTradingStatusValues.Resume : statusOf(pair.state())));
             text += " state=" + Words.of(pair.state());
+        }
+        if (changed.change() == Notice.Change.RELISTED) {
+            text += " tick_size=" + markets.priceText(pair.id(), 1) + " lot_size=" + markets.quantityText(pair.id(), 1);
         }
         return message.putTime(FIX44Tags.TransactTime, changed.timeMicros())
                 .put(
@@ -79,11 +84,13 @@ final class StatusMessages {
         PhaseChange change = changed.change();
         int pair = change.pair();
         if (change.kind() != PhaseChange.Kind.REFERENCE) {
-            collecting.set(pair, change.kind() != PhaseChange.Kind.UNCROSS);
+            collecting.set(pair, change.kind().after(Phase.CONTINUOUS).collects());
         }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
             case SUSPENDED -> SecurityTradingStatusValues.TradingHalt;
+            case DELISTED -> statusOf(PairState.DELISTED);
+            case RELISTED -> statusOf(markets.pair(pair).state());
             case REFERENCE -> SecurityTradingStatusValues.PriceIndication;
             case UNCROSS ->
                 markets.pair(pair).state() == PairState.POST_ONLY

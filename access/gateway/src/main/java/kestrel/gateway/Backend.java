@@ -43,6 +43,9 @@ interface Backend extends Agent {
             return 0;
         }
 
+        /** About how much has arrived that {@link #next} has yet to give. */
+        long waitingBytes();
+
         /** The next entry's payload, or null for now. The stream is then after that entry. */
         @Nullable
         Decoder next();
@@ -87,6 +90,9 @@ interface Backend extends Agent {
     void send(int partition, Encoder message);
 
     long unsentBytes(int partition);
+
+    /** Drops what is unsent. Clients send it again once the partition has a leader. */
+    void hangUpOnLeader(int partition);
 
     /**
      * Says, by a bit for each, which partitions' accounts have subscribers. From each stream's next entry on, events of

@@ -39,6 +39,9 @@ final class MeshBackend implements Backend {
     /** A stream that is behind its copies and brings nothing for this long is not getting its requests through. */
     private static final long STUCK_NANOS = 150_000_000;
 
+    /** After an outage, a stream counts as reached again once it is no further behind its copies than this. */
+    private static final long RECENT_NANOS = 200_000_000;
+
     private static final int GATEWAYS_ASKED = 3;
 
     private final Mesh mesh;
@@ -57,6 +60,8 @@ final class MeshBackend implements Backend {
     private long placedVersion;
     private long wantedPartitions = StreamSpec.ALL_PARTITIONS;
     private long checkNanos;
+    /** Whether some stream was out of reach at the last check. A client that came now would wait for all that it has missed. */
+    private boolean isReturning;
 
     /** Time counted in checks, so that this process's own long turns are not blamed on its peers. */
     private long watchedNanos;
@@ -166,6 +171,11 @@ final class MeshBackend implements Backend {
     }
 
     @Override
+    public void hangUpOnLeader(int partition) {
+        mesh.hangUpOn(Objects.requireNonNull(leaders.leader(partition)).peer());
+    }
+
+    @Override
     public void wantPartitions(long partitions) {
         wantedPartitions = partitions;
         streams.stream().filter(stream -> stream.isShard).forEach(Stream::narrow);
@@ -234,11 +244,14 @@ final class MeshBackend implements Backend {
                 pulse(leader).check(watchedNanos);
             }
         }
+        boolean reachesAll = true;
         for (Stream stream : streams) {
             if (stream.isLive) {
                 stream.check(nowNanos);
+                reachesAll &= stream.reachable;
             }
         }
+        isReturning = !reachesAll;
     }
 
     private StreamSpec narrowed(StreamSpec spec) {
@@ -276,6 +289,10 @@ final class MeshBackend implements Backend {
         private boolean reachable;
         private long checkedPosition;
         private long movedNanos;
+        // The copies' end that it is on its way to, and when that and the one before it were noted.
+        private long goal;
+        private long goalNanos;
+        private long reachedGoalNanos;
         private long takenStamp;
         private long knownStamp;
         private boolean atEntry;
@@ -315,7 +332,17 @@ final class MeshBackend implements Backend {
                 checkedPosition = upstream.position();
                 movedNanos = watchedNanos;
             }
-            reachable = answers && upstream.hasLiveCopy() && watchedNanos - movedNanos < STUCK_NANOS;
+            if (upstream.position() >= goal || upstream.isCaughtUp()) {
+                reachedGoalNanos = upstream.isCaughtUp() ? watchedNanos : goalNanos;
+                goal = upstream.tip();
+                goalNanos = watchedNanos;
+            }
+            boolean isRecent =
+                    watchedNanos - reachedGoalNanos < RECENT_NANOS && (reachable || goalNanos == watchedNanos);
+            reachable = answers
+                    && upstream.hasLiveCopy()
+                    && watchedNanos - movedNanos < STUCK_NANOS
+                    && (isRecent || !isReturning);
         }
 
         @Override
@@ -350,6 +377,11 @@ final class MeshBackend implements Backend {
                 knownStamp = Math.max(knownStamp, Math.max(takenStamp, upstream.watermark()));
             }
             return knownStamp;
+        }
+
+        @Override
+        public long waitingBytes() {
+            return upstream.waitingBytes();
         }
 
         @Override

@@ -39,6 +39,7 @@ final class FakeBackend implements Backend {
 
     boolean reportsHeld;
     long unsentBytes;
+    int fullPartition = -1;
     /** How long requests wait in funds. Calls pass them. */
     long queueNanos;
 
@@ -47,6 +48,8 @@ final class FakeBackend implements Backend {
 
     @Nullable
     Key heldKey;
+
+    List<Integer> holders = List.of(0, 1);
 
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
@@ -134,7 +137,12 @@ final class FakeBackend implements Backend {
 
     @Override
     public long unsentBytes(int partition) {
-        return unsentBytes;
+        return partition == fullPartition ? Forwarder.PAUSE_BYTES + 1 : unsentBytes;
+    }
+
+    @Override
+    public void hangUpOnLeader(int partition) {
+        fullPartition = -1;
     }
 
     @Override
@@ -157,7 +165,9 @@ final class FakeBackend implements Backend {
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
             KeyHold.write(Envelope.keyTagOf(heldKey), hold);
-            listener.onReply(0, new Decoder().wrap(hold));
+            for (int partition : holders) {
+                listener.onReply(partition, new Decoder().wrap(hold));
+            }
         }
         for (int partition = 0; listener != null && leaderChanged && partition < partitionsWithLeaders; partition++) {
             listener.onLeader(partition);
@@ -200,6 +210,11 @@ final class FakeBackend implements Backend {
             return isOpen()
                     && ((position < log.end && !log.entries.containsKey(position))
                             || chain != FakeVenue.ShardLog.chainAt(position));
+        }
+
+        @Override
+        public long waitingBytes() {
+            return isOpen() && isReachable() && !reportsHeld ? log.end - position : 0;
         }
 
         @Override

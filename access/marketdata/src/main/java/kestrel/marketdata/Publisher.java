@@ -25,6 +25,7 @@ import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.LaneEvent;
@@ -81,6 +82,9 @@ final class Publisher implements Agent {
 
         ShardFollower follower;
         long usedNanos;
+
+        /** Whether a feed may be of a pair that has been relisted. */
+        boolean mayHaveMoves;
 
         Shard(int index) {
             this.index = index;
@@ -173,7 +177,7 @@ final class Publisher implements Agent {
         if (shard != null) {
             shard.feeds.remove(feed);
             shard.starting.remove(feed);
-            shard.follower.mirror.market(feed.pair).feeds.remove(feed);
+            shard.follower.mirror.market(feed.pair).stop(feed);
         }
     }
 
@@ -192,6 +196,7 @@ final class Publisher implements Agent {
             pairs = venue.listing().pairs();
             twins = new Wiring(mesh.spec(), venue).laneCopies(turn);
             shards.values().forEach(shard -> shard.follower.useTwins(twins.get(shard.index)));
+            shards.values().forEach(shard -> shard.mayHaveMoves = true);
             if (lane == null) {
                 lane = new LaneFollower(mesh, upstreams, twins.getLast(), this::onNews);
                 laneDueNanos = nowNanos + LANE_PATIENCE_NANOS;
@@ -242,6 +247,7 @@ final class Publisher implements Agent {
                 placed.put(feed, shard);
                 shard.feeds.add(feed);
                 shard.starting.add(feed);
+                shard.mayHaveMoves |= pairs.get(feed.pair).state() == PairState.RELISTED;
             }
             return shard != null;
         });
@@ -321,7 +327,7 @@ final class Publisher implements Agent {
     }
 
     /** Returns false if it must wait. */
-    private static boolean publish(LaneEvent event, Mirror mirror) {
+    private boolean publish(LaneEvent event, Mirror mirror) {
         if (event instanceof Notice.PairChanged notice) {
             Market market = mirror.market(notice.pair().id());
             // A move to any state ends a pause, but other news leaves the pair in it.
@@ -338,11 +344,15 @@ final class Publisher implements Agent {
             if (market.seq() < pairSeq || mirror.timeMicros() < bookedMicros) {
                 return false;
             }
-            market.offer(new Reversal(
+            Reversal reversal = new Reversal(
                     fill.pair(),
                     market.seq(),
                     timeMicros,
-                    new Print(fill.tradeSeq(), fill.timeMicros(), fill.price(), fill.quantity(), fill.side(), true)));
+                    new Print(fill.tradeSeq(), fill.timeMicros(), fill.price(), fill.quantity(), fill.side(), true));
+            // Its subscribers may have moved on to a later listing.
+            Listing listing = requireNonNull(leaders.venue()).listing();
+            listing.listingsOf(listing.pairs().get(fill.pair()))
+                    .forEach(pair -> mirror.market(pair.id()).offer(reversal));
         }
         return true;
     }
@@ -357,6 +367,9 @@ final class Publisher implements Agent {
             shard.starting.addAll(shard.feeds);
         }
         long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
+        if (shard.mayHaveMoves && shard.follower.isCurrent()) {
+            moveFeeds(shard);
+        }
         if (shard.starting.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
             return due;
         }
@@ -376,6 +389,34 @@ final class Publisher implements Agent {
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
+    }
+
+    /** Takes each feed of a relisted pair to its next listing, once the mirror has seen the old book emptied. */
+    private void moveFeeds(Shard shard) {
+        Mirror mirror = shard.follower.mirror;
+        shard.mayHaveMoves = false;
+        for (Feed feed : shard.feeds) {
+            Pair old = pairs.get(feed.pair);
+            if (old.state() != PairState.RELISTED) {
+                continue;
+            }
+            Pair next = pairs.stream()
+                    .skip(old.id() + 1L)
+                    .filter(pair -> pair.origin() == old.origin())
+                    .findFirst()
+                    .orElseThrow();
+            shard.mayHaveMoves = true;
+            if (mirror.market(next.id()).seq() != 0) {
+                mirror.market(old.id()).stop(feed);
+                for (Pair pair : List.of(old, next)) {
+                    feed.offer(new Queues.Shared(new PairNews(
+                            mirror.market(pair.id()).seq(),
+                            new Notice.PairChanged(mirror.timeMicros(), Notice.Change.RELISTED, pair))));
+                }
+                feed.moveTo(next.id());
+                shard.starting.add(feed);
+            }
+        }
     }
 
     /** Returns when an indication that is behind can next be worked out. */

@@ -111,7 +111,7 @@ final class Calls {
             case LISTING -> listing(shift);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
-            case TRADES -> shift.prices.trades(pair);
+            case TRADES -> shift.prices.trades(listed.listing().listingsOf(listed.pair(pair)));
             case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL ->
                 throw new IllegalArgumentException(operation + " is a request");
         };
@@ -200,7 +200,8 @@ final class Calls {
                         .word("reason", order.outcome());
                 if (order.total() > 0) {
                     Reports.writeOrder(
-                            new OrderState(order.label(), order.price(), order.total(), order.filled(), 0),
+                            new OrderState(
+                                    order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
                             order.pair(),
                             markets,
                             out);
@@ -242,6 +243,7 @@ final class Calls {
                 out.text("pair", markets.pair(fill.pair()).name()).word("side", fill.side());
                 Reports.writeTerms(fill.pair(), fill.price(), fill.quantity(), markets, out);
                 Reports.writeFill(fill.pair(), fill.side(), fill.tradeSeq(), fill.maker(), fill.fee(), markets, out);
+                Reports.writeRebate(fill.pair(), fill.side(), fill.rebate(), markets, out);
                 out.number("history", markets.listing().historyAt(fill.timeMicros()));
                 Reports.markReversed(fill.reversed(), out).endObject();
             }
@@ -273,7 +275,7 @@ final class Calls {
                     .endObject();
         }
         out.endArray().name("pairs").array();
-        for (Pair pair : markets.listing().pairs()) {
+        for (Pair pair : markets.listing().latestPairs()) {
             writePair(pair, markets, out.object());
             out.endObject();
         }

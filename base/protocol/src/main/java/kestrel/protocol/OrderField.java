@@ -43,7 +43,23 @@ public enum OrderField implements Field {
     /** On a protect: how long a fill counts. */
     WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6),
     /** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
-    BY_VALUE(Part.TERMS, Rulebook.V0_6);
+    BY_VALUE(Part.TERMS, Rulebook.V0_6),
+    /** On an order or a replace: see {@link Request#withStop}. */
+    STOP_PRICE(Part.TERMS, Rulebook.V0_6),
+    /** On a stop that enters its book. Only its shard sets it. */
+    TRIGGERED(Part.DECISION, Rulebook.V0_6),
+
+    /** On an order or a quote whose account has a fee class: the class's {@link FeeRates}. */
+    FEE_RATES(Part.DECISION, Rulebook.V0_6),
+
+    /** On one whose account is of a firm: the firm's number in {@link AccountTerms}. */
+    FIRM(Part.DECISION, Rulebook.V0_6),
+
+    /**
+     * On a request whose decimals do not fit its pair's grid: the low half of its {@link Fingerprint} on each earlier grid of the
+     * pair. Funds so knows a resend of what was first sent before a relisting.
+     */
+    EARLIER_FINGERPRINTS(Part.IDENTITY, Rulebook.V0_6, true);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -103,6 +119,7 @@ public enum OrderField implements Field {
         return switch (this) {
             case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
+            case STOP_PRICE -> action == Action.NEW || action == Action.REPLACE;
             default -> true;
         };
     }

@@ -4,7 +4,8 @@ package kestrel.protocol;
 public enum PairField implements Field {
     BREAKER_BPS,
     BREAKER_WINDOW_MILLIS,
-    BREAKER_PAUSE_MILLIS;
+    BREAKER_PAUSE_MILLIS,
+    IDS_SINCE_ORIGIN;
 
     @Override
     public int tag() {

@@ -92,6 +92,11 @@ final class CsvInput {
         return use(column, Use.FREE_TEXT);
     }
 
+    /** One side of a quote. */
+    String levels(int column) {
+        return use(column, Use.LEVELS);
+    }
+
     private String use(int column, Use use) {
         String text = cell(column);
         if (text.isEmpty()) {

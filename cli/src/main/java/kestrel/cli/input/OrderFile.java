@@ -8,6 +8,7 @@ import kestrel.client.Markets;
 import kestrel.client.TermsReader;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderType;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -22,10 +23,6 @@ import kestrel.protocol.funds.AccountCall;
  * only marked as rejected.
  */
 public final class OrderFile {
-    private enum Type {
-        LIMIT,
-        MARKET
-    }
 
     private enum Truth {
         FALSE,
@@ -47,7 +44,9 @@ public final class OrderFile {
             "bids",
             "asks",
             "window_ms",
-            "value");
+            "value",
+            "stop_price");
+
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");
@@ -70,6 +69,7 @@ public final class OrderFile {
     private static final int BIDS = HEADER.column("bids");
     private static final int ASKS = HEADER.column("asks");
     private static final int WINDOW = HEADER.column("window_ms");
+    private static final int STOP_PRICE = HEADER.column("stop_price");
     private static final int VALUE = HEADER.column("value");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
@@ -77,7 +77,7 @@ public final class OrderFile {
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
     private static final Truth[] TRUTHS = Truth.values();
     private static final Side[] SIDES = Side.values();
-    private static final Type[] TYPES = Type.values();
+    private static final OrderType[] TYPES = OrderType.values();
     private static final TimeInForce[] TIFS = TimeInForce.values();
     /** Leaves room to turn any time into nanoseconds. */
     private static final long MAX_TIME_MICROS = Long.MAX_VALUE / 2000;
@@ -102,6 +102,7 @@ public final class OrderFile {
         private static int columnOf(TermsReader.Part part) {
             return switch (part) {
                 case PRICE -> PRICE;
+                case STOP_PRICE -> STOP_PRICE;
                 case QUANTITY -> QUANTITY;
                 case VALUE -> VALUE;
                 case MAX_SPEND -> MAX_SPEND;
@@ -166,7 +167,7 @@ public final class OrderFile {
     }
 
     private static void readLevels(CsvInput row, int column, Side side, LadderReader ladder) {
-        for (String level : row.has(column) ? row.text(column).split(" +", -1) : new String[0]) {
+        for (String level : row.has(column) ? row.levels(column).split(" +", -1) : new String[0]) {
             String[] parts = level.split(":", -1);
             if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
                 throw row.badValue(column, "is not a list of price:quantity, as in 99.5:2 99:10");
@@ -176,7 +177,7 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-        for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET}) {
+        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, QUANTITY, TARGET}) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }
@@ -217,9 +218,9 @@ public final class OrderFile {
             throw row.badValue(TARGET, "does not apply to a new order; has a comma cut a number before it in two?");
         }
         Side side = row.word(SIDE, SIDES);
-        boolean market = row.word(TYPE, TYPES) == Type.MARKET;
-        TimeInForce tif = market && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
-        order.request.limit(account, id, pair, side, tif, 0, 0).market = market;
+        OrderType type = row.word(TYPE, TYPES);
+        TimeInForce tif = type.isMarket() && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
+        order.request.ofType(account, id, pair, side, type, tif);
     }
 
     private static long target(CsvInput row) {

@@ -17,6 +17,9 @@ final class SecondReading {
     private static final Pattern CUT_AMOUNT =
             Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+),([0-9]{1,12}|[0-9]{3}\\.[0-9]+)");
 
+    /** No side of a quote has a level with two colons, or any letter but an exponent's. */
+    private static final Pattern NOT_LEVELS = Pattern.compile(":[^ :]*:|[\\p{L}&&[^eE]]");
+
     private final char separator;
     private final boolean[] ignored;
     private final boolean[] optional;
@@ -28,6 +31,7 @@ final class SecondReading {
         static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
         static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
         static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
+        static final Use LEVELS = new Use(_ -> true, NOT_LEVELS.asPredicate().negate());
 
         static Use name(Predicate<String> fits) {
             return new Use(fits, _ -> false);

@@ -25,6 +25,7 @@ import kestrel.cluster.Progress;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Action;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Request;
@@ -50,6 +51,7 @@ final class Sender implements Agent {
     private final OrderSpool spool;
     private final @Nullable ReportFile reports;
     private final ReportFilter filter;
+    private final LongPredicate inFile;
     private final ClientGroup group;
     private final List<Client> clients = new ArrayList<>();
     private final InFlight inFlight = new InFlight();
@@ -70,7 +72,7 @@ final class Sender implements Agent {
     private final FileTimers timers = new FileTimers();
     private boolean hasRow;
     private int readyClients;
-    /** Requests that have had their first result and not their last. */
+    /** Requests that have had their first result and not their last, and their cascades that have yet to end. */
     private int unfinished;
 
     private FileClock clock;
@@ -96,6 +98,7 @@ final class Sender implements Agent {
         this.plan = plan;
         this.listing = listing;
         this.spool = spool;
+        this.inFile = inFile;
         this.reports = reports;
         filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
         gaps = new GapMeter(listing.pairs().size());
@@ -221,6 +224,12 @@ final class Sender implements Agent {
             eventMicros = clock.micros(eventNanos);
         }
         filter.onReport(report);
+        if (report.event == Event.FILL
+                && report.request != null
+                && report.request.isTriggered()
+                && inFile.test(report.account)) {
+            summary.trades++;
+        }
         if (!report.own) {
             return;
         }
@@ -298,6 +307,13 @@ final class Sender implements Agent {
         @Override
         public void onReport(Report report) {
             Sender.this.onReport(report);
+        }
+
+        @Override
+        public void onCascade(CascadeMark mark) {
+            if (filter.onCascade(mark)) {
+                unfinished += mark.isEnd() ? -1 : 1;
+            }
         }
 
         /** Every connection hears each change of phase, and the first to hear it writes it. */

@@ -304,6 +304,19 @@ class InputFilesTest {
         assertThat(plain).containsExactly(true);
     }
 
+    @Test
+    void aQuotesTwoSidesAreNotTakenForOneCutCell() throws IOException {
+        String quote = ORDER_HEADER.strip() + ",bids,asks,note\n0,1,quote,1,BTC-USD,,,,,,,,99:1 98:2,101:3,";
+        List<OrderRow> read = new ArrayList<>();
+
+        OrderFile.read(file(quote + "first\n"), LISTING, read::add);
+
+        assertThat(read).hasSize(1);
+        assertThat(read.getFirst().rejection).isNull();
+        assertThatThrownBy(() -> OrderFile.read(file(quote + "5\n"), LISTING, read::add))
+                .hasMessageContaining("'101:3,5' could be one cell or two");
+    }
+
     private List<String> orders(String rows) throws IOException {
         List<String> read = new ArrayList<>();
         OrderFile.read(

@@ -90,7 +90,12 @@ public final class OrderEvents {
 
     private void accepted(Request request) {
         if (wantsRequest(request)) {
-            OrderEvent event = add(OrderEvent.Kind.ACCEPTED, request.account, request.clientOrderId);
+            OrderEvent event = add(
+                    request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED,
+                    request.account,
+                    request.clientOrderId);
+            event.price = request.price;
+            event.quantity = request.quantity;
             event.request = new Request().copyFrom(request);
             event.isOfOrder = request.action == Action.NEW;
             event.side = event.isOfOrder || request.action == Action.REPLACE ? request.side : null;
@@ -100,10 +105,14 @@ public final class OrderEvents {
 
     private void resting(Request request) {
         if (filter.wants(result.account, result.clientOrderId)) {
-            OrderEvent event = add(OrderEvent.Kind.RESTING, result.account, result.clientOrderId);
+            OrderEvent event = add(
+                    result.waits() ? OrderEvent.Kind.WAITING : OrderEvent.Kind.RESTING,
+                    result.account,
+                    result.clientOrderId);
             event.side = result.side;
             event.price = request.price;
             event.quantity = result.quantity;
+            event.publicId = result.waits() ? 0 : result.publicId;
             event.order =
                     state(result.states.requester, request.price, request.quantity, request.quantity - result.quantity);
         }
@@ -126,6 +135,7 @@ public final class OrderEvents {
             event.levelPrice = maker ? trade.makerPrice() : taker.price;
         }
         event.fee = maker ? trade.makerFee : trade.takerFee;
+        event.rebate = maker ? trade.rebate : 0;
         event.order = maker ? result.states.maker : result.states.requester;
         if (trade.totals.areKnown()) {
             event.order = maker
@@ -168,6 +178,7 @@ public final class OrderEvents {
                 event.price = level.price;
                 event.quantity = level.open();
                 event.outcome = level.outcome;
+                event.publicId = level.outcome == null ? level.publicId(change.pairSeq) : 0;
                 event.order = level.state();
             }
         }

@@ -245,7 +245,9 @@ final class ArchiveScrubber {
         if (from.position() >= (verified < end ? end : Math.min(end, passEnd))) {
             finishPass(nowNanos);
             dueAt = Upkeep.nextTick(nowNanos);
-            retryLoss(policy, end);
+            if (!losses.isEmpty()) {
+                retryLoss(policy, end);
+            }
             return;
         }
         passStartedAt = passStartedAt < 0 ? nowNanos : passStartedAt;

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
@@ -12,22 +13,27 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Consensus;
 
 /** Tells the processes that watch this member whether it leads, and the committed configuration. */
 final class Announcer {
     private final Leaders leaders;
+    private final Consensus consensus;
     private final Set<Link> watchers = new LinkedHashSet<>();
     private final List<Consumer<Encoder>> askingToVouch = new ArrayList<>();
     private long term;
     private boolean leads;
     private boolean shortOfDisk;
     private boolean stalled;
+    private HighWater.Holding holding = HighWater.Holding.UNSURE;
     private long venueVersion = -1;
     private List<Relocation> relocations = List.of();
     /** Written once, since a large cluster has a long venue and many watchers. */
     private final Encoder venueMessage = new Encoder();
 
-    Announcer(Mesh mesh, Leaders leaders) {
+    Announcer(Mesh mesh, Leaders leaders, Consensus consensus) {
+        this.consensus = consensus;
+        consensus.onLedTerm(() -> watchers.forEach(this::sendHighWater));
         this.leaders = leaders;
         mesh.on(MessageType.WATCH, (from, _) -> {
             announceVenue();
@@ -35,6 +41,7 @@ final class Announcer {
             if (!relocations.isEmpty()) {
                 sendRelocations(from);
             }
+            sendHighWater(from);
             sendVenue(from);
             sendLeader(from);
         });
@@ -43,6 +50,10 @@ final class Announcer {
     }
 
     void update(long newTerm, boolean nowLeads, boolean nowShortOfDisk) {
+        if (holding != consensus.holding()) {
+            holding = consensus.holding();
+            watchers.forEach(this::sendHighWater);
+        }
         announceVenue();
         if (nowLeads != leads || (leads && (newTerm != term || nowShortOfDisk != shortOfDisk))) {
             term = newTerm;
@@ -82,6 +93,10 @@ final class Announcer {
         }
     }
 
+    private void sendHighWater(Link to) {
+        HighWater.tell(to, consensus.tail().position(), consensus.ledTerm(), consensus.holding());
+    }
+
     private void sendLeader(Link to) {
         to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk).flag(stalled);
         to.send();
@@ -101,6 +116,7 @@ final class Announcer {
         if (venue != null && venue.version() != venueVersion) {
             venueVersion = venue.version();
             venue.write(venueMessage.clear().i64(leaders.venueStamp()));
+            watchers.forEach(this::sendHighWater);
             watchers.forEach(this::sendVenue);
         }
     }

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.matching.MatchingMachine;
@@ -79,7 +81,7 @@ class PlantedFaultTest {
 
             assertThat(report.violations()).isEmpty();
             assertThat(report.doubtful()).isZero();
-            assertThat(report.copies()).isEqualTo(14);
+            assertThat(report.copies()).isEqualTo(17);
             assertThat(report.transfers()).isEqualTo(3L * TestVenue.ACCOUNTS);
             assertThat(List.of(report.trades(), report.openOrders(), report.snapshots()))
                     .allMatch(count -> count > 5);
@@ -204,8 +206,9 @@ class PlantedFaultTest {
 
     @Test
     void fundsShowsAsSettledWhatItHasNotTakenFromTheLedger() {
-        Cut cut = Cut.settled(cluster);
-        Reconciliation.States sound = states(cut);
+        Replayed end = replay(UnaryOperator.identity());
+        Cut cut = end.cut;
+        Reconciliation.States sound = end.states;
         List<FundsReplay> rewound = sound.funds().stream()
                 .map(funds -> {
                     List<Cursor> withoutLedger = funds.feedback().toList().subList(0, SHARDS);
@@ -226,8 +229,8 @@ class PlantedFaultTest {
         try (Entries ledger = end.read(SETTLEMENT, Cursor.START)) {
             for (int entry = 0; ledger.next(); entry++) {
                 if (entry % 7 == 6 && cuts++ < 6) {
-                    Cut cut = new Cut(cluster, end.survey(), ledger.stamp());
-                    assertThat(violations(cut, states(cut))).isEmpty();
+                    Replayed earlier = replay(now -> new Cut(cluster, now.survey(), ledger.stamp()));
+                    assertThat(violations(earlier.cut, earlier.states)).isEmpty();
                 }
             }
         }
@@ -322,7 +325,11 @@ class PlantedFaultTest {
         };
 
         assertThat(violations.apply(0L)).isEmpty();
-        assertThat(violations.apply(1L)).isNotEmpty().allMatch(found -> found.contains("other amounts or fees"));
+        assertThat(violations.apply(1L))
+                .startsWith(
+                        "ledger: trade 1 of AAA-USD was made while the pair was halted",
+                        "ledger: trade 2 of AAA-USD has other amounts or fees than the pair's terms give")
+                .allMatch(found -> found.contains("other amounts or fees") || found.endsWith("was halted"));
     }
 
     @Test
@@ -371,13 +378,14 @@ class PlantedFaultTest {
         assertThat(checkLedger(stopped.apply(false), 1, advised).passed()).isTrue();
         assertThat(checkLedger(stopped.apply(false), 1, advised - Stamp.at(1)).passed())
                 .isFalse();
-        // Another partition may have accepted them, and not have heard.
-        assertThat(checkLedger(stopped.apply(true), 2).doubtful()).isEqualTo(doubtful.doubtful());
+        // Another partition may not have heard of the freezes, but the shard had heard of the halt.
+        long prompt = doubtful.trades() - doubtful.doubtful();
+        assertThat(checkLedger(stopped.apply(true), 2).violationCount()).isEqualTo(certain.trades() + prompt);
     }
 
     @Test
-    void anotherPartitionHasAMomentToHearOfAHaltAndItsLaterTradesAreInDoubt() {
-        Function<Long, Doctored> lasting = micros -> ledger(log -> {
+    void anotherPartitionHasAMomentToHearOfAFreezeAndNoneForAHalt() {
+        BiFunction<Boolean, Long, Doctored> lasting = (halted, micros) -> ledger(log -> {
             int first = firstTrades(log);
             Doctored.Entry trades = log.get(first);
             // It may have been away for an hour.
@@ -392,12 +400,18 @@ class PlantedFaultTest {
             Encoder terms = new Encoder();
             LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);
             TestVenue.LISTING.pairs().forEach(pair -> halts.pair(pair.withState(PairState.HALTED)));
-            log.add(first, new Doctored.Entry(trades.stamp(), terms, trades.cursor()));
+            Operation[] freezes = IntStream.rangeClosed(1, TestVenue.ACCOUNTS)
+                    .mapToObj(account -> new SetFrozen(account, true))
+                    .toArray(Operation[]::new);
+            log.add(
+                    first,
+                    halted ? new Doctored.Entry(trades.stamp(), terms, trades.cursor()) : operations(trades, freezes));
         });
 
-        AuditReport slow = checkLedger(lasting.apply(3_000_000L), 2);
+        AuditReport slow = checkLedger(lasting.apply(false, 3_000_000L), 2);
 
-        assertThat(checkLedger(lasting.apply(500_000L), 2).passed()).isTrue();
+        assertThat(checkLedger(lasting.apply(true, 0L), 2).violations()).anyMatch(said -> said.contains("was halted"));
+        assertThat(checkLedger(lasting.apply(false, 500_000L), 2).passed()).isTrue();
         assertThat(slow.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
         assertThat(slow.doubtful()).isPositive().isLessThan(slow.trades());
     }
@@ -467,10 +481,26 @@ class PlantedFaultTest {
     }
 
     private List<String> reconcile(Consumer<Reconciliation.States> fault) {
-        Cut cut = Cut.settled(cluster);
-        Reconciliation.States states = states(cut);
-        fault.accept(states);
-        return violations(cut, states);
+        Replayed end = replay(UnaryOperator.identity());
+        fault.accept(end.states);
+        return violations(end.cut, end.states);
+    }
+
+    private record Replayed(Cut cut, Reconciliation.States states) {}
+
+    /** An election's entry brings new snapshots, and a replay that loses its own starts again, as the audit's does. */
+    private Replayed replay(UnaryOperator<Cut> choose) {
+        for (int attempt = 1; ; attempt++) {
+            Cut cut = choose.apply(Cut.settled(cluster));
+            try {
+                return new Replayed(cut, states(cut));
+            } catch (Overtaken e) {
+                if (attempt == 4) {
+                    throw e;
+                }
+                TestVenue.awaitRest(cluster);
+            }
+        }
     }
 
     private static List<String> violations(Cut cut, Reconciliation.States states) {
@@ -486,7 +516,11 @@ class PlantedFaultTest {
         ledger.readTo(cut);
         return new Reconciliation.States(
                 IntStream.range(0, TestVenue.LISTING.partitions())
-                        .mapToObj(partition -> FundsReplay.run(cut, reach, findings, partition))
+                        .mapToObj(partition -> FundsReplay.run(
+                                cut.at(OrderReplay.run(cut, reach, findings).get(partition)),
+                                reach,
+                                findings,
+                                partition))
                         .toList(),
                 IntStream.range(0, SHARDS)
                         .mapToObj(shard -> DerivedReplay.run(cut, reach, findings, shard, MatchingMachine::new))

@@ -47,6 +47,7 @@ public final class ClusterFolder {
 
     // Only in the JVM of a process.
     private volatile @Nullable CredentialWatch<Secrets> secrets;
+    private volatile @Nullable CredentialWatch<Secrets> followedSecrets;
     private volatile @Nullable CredentialWatch<Certificates.OfHost> ownCertificates;
 
     /** Not a lambda, since equal settings share one TLS context. */
@@ -109,6 +110,13 @@ public final class ClusterFolder {
                 "the cluster's secret", List.of(secretFile.path()), secretFile::read, secretFile::readAfter);
         secrets = secretWatch;
         List<CredentialWatch<?>> watches = new ArrayList<>(List.of(secretWatch));
+        if (file.site() > 0 && member(name).role() == Role.FUNDS) {
+            SecretFile followed = SecretFile.ofFollowed(this);
+            var followedWatch = new CredentialWatch<>(
+                    "the live site's secret", List.of(followed.path()), followed::read, followed::readAfter);
+            followedSecrets = followedWatch;
+            watches.add(followedWatch);
+        }
         if (file.tls()) {
             String host = member(name).address().host();
             Certificates all = certificates();
@@ -169,7 +177,8 @@ public final class ClusterFolder {
 
     private Node newNode(String name, Platform platform, Disk data, Disk archive) {
         ClusterSpec spec = spec(member(name));
-        SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
+        SiteSpec site =
+                member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec, followedSecrets) : SiteSpec.SOLE;
         return new Node(
                 spec,
                 file.history(),

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -32,11 +33,17 @@ public final class FolderEdits {
     public static final int PORTS = 5;
 
     private static final String SECRET = "cluster.toml";
+    private static final String FOLLOWED_SECRET = SecretFile.FOLLOWED + ".toml";
     private static final String FOLLOWED = FollowedFile.CREDENTIAL + ".toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
-    private static final Set<String> NOT_INHERITED =
-            Set.of(SECRET, FOLLOWED, OldWitness.CREDENTIAL + ".toml", "archive.toml", InheritanceFile.NAME + ".toml");
+    private static final Set<String> NOT_INHERITED = Set.of(
+            SECRET,
+            FOLLOWED,
+            FOLLOWED_SECRET,
+            OldWitness.CREDENTIAL + ".toml",
+            "archive.toml",
+            InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 
@@ -58,7 +65,8 @@ public final class FolderEdits {
                 Stream.concat(folder.members().stream(), others.stream()).toList();
         Set<String> names = all.stream().map(ProcessSpec::name).collect(Collectors.toSet());
         String name = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> Words.of(role) + "-" + index)
+                .mapToObj(index ->
+                        partition == ClusterSpec.ORDER ? OrderMembers.name(index) : Words.of(role) + "-" + index)
                 .filter(free -> !names.contains(free))
                 .findFirst()
                 .orElseThrow();
@@ -109,7 +117,7 @@ public final class FolderEdits {
         return kept;
     }
 
-    private static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
+    static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
         String host = first.host();
         int port = first.port();
         boolean gateway = role == Role.GATEWAY;
@@ -149,9 +157,9 @@ public final class FolderEdits {
     /** Copies what describes a cluster, as opposed to its data, with these processes, into a backup. */
     public static void save(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         try {
-            copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED));
+            copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET));
             new ArchivePlace(folder).noteIn(backup);
-            new Predecessors(folder).copyTo(backup);
+            new Predecessors(folder).copyTo(backup, true);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);
@@ -165,6 +173,7 @@ public final class FolderEdits {
         try {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
+            new Predecessors(folder).copyTo(backup, false);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

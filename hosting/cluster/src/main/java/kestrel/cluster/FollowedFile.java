@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -12,31 +13,28 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.replication.site.SiteSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code credentials/followed.toml} holds: how a standby reaches the site that it follows.
  *
- * @param secret the followed site's
- * @param origin its first secret, by which its folder is known
  * @param members its funds members
  */
-record FollowedFile(long pairing, String witness, String secret, String origin, List<ProcessSpec> members) {
+record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
     static final String CREDENTIAL = "followed";
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
-            toml.only("version", "pairing", "witness", "secret", "origin", "member");
+            toml.only("version", "pairing", "witness", "member");
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
                     toml.text("witness"),
-                    toml.text("secret"),
-                    toml.text("origin"),
                     toml.tables("member").stream().map(FollowedFile::readMember).toList());
         });
     }
 
     /** For a funds member of any site. */
-    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
+    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own, @Nullable Supplier<Secrets> watched) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
         if (folder.file().site() == 0) {
             return new SiteSpec(witnesses, null);
@@ -49,7 +47,7 @@ record FollowedFile(long pairing, String witness, String secret, String origin, 
                         file.pairing,
                         new ClusterSpec(
                                 own.id(),
-                                new Secrets(file.secret, null, file.origin),
+                                watched == null ? SecretFile.ofFollowed(folder).read() : watched,
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
@@ -63,9 +61,7 @@ record FollowedFile(long pairing, String witness, String secret, String origin, 
                 version = %s
                 pairing = "%016x"
                 witness = "%s"
-                secret = "%s"
-                origin = "%s"
-                """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
+                """.formatted(TomlFile.VERSION, pairing, witness));
         for (ProcessSpec member : members) {
             toml.append("""
 

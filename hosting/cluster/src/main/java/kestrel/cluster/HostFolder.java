@@ -50,8 +50,12 @@ public final class HostFolder {
                 .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
+            files.add(SecretFile.ofFollowed(folder).path());
             files.addAll(new Predecessors(folder).notes());
             files.add(folder.credentialFile(OldWitness.CREDENTIAL));
+        } else {
+            // For the backups that this host may take.
+            files.addAll(new Predecessors(folder).keylessNotes());
         }
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));

@@ -22,6 +22,9 @@ import kestrel.runtime.FolderDisk;
 public final class Predecessors implements OldArchives {
     private static final String BUCKET = ".toml";
     private static final String STORAGE = ".folder";
+    /** Says that the cluster before the backup's was never ended, and that no archive of it is known. */
+    private static final String UNREACHED = "unreached";
+
     private static final String OWN = "own" + STORAGE;
 
     private final ClusterFolder cluster;
@@ -37,19 +40,29 @@ public final class Predecessors implements OldArchives {
      * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether there is any.
      *
      * @param named folders, or files that name a bucket
+     * @param neverOpened whether the backup is of a restored venue that has not ended the cluster before it
      */
-    public boolean note(ClusterFolder backup, List<Path> named) {
+    public boolean note(ClusterFolder backup, List<Path> named, boolean neverOpened) {
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
-        // The backup may be of a restored venue that never opened, and so never ended the cluster before it.
-        for (Path note : new Predecessors(backup).notes()) {
+        List<Path> inherited = new Predecessors(backup).archiveNotes();
+        for (Path note : inherited) {
             places.add(isBucket(note) ? note : storageIn(note));
         }
         places.replaceAll(
                 place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
         places.removeIf(place -> place.startsWith(cluster.path()) || !canPostIn(place));
+        boolean missesFirst = neverOpened
+                && places.stream()
+                        .noneMatch(place -> Files.isDirectory(place)
+                                ? !HistoryFolders.before(place, backup.file().history())
+                                        .isEmpty()
+                                : inherited.stream()
+                                        .anyMatch(note -> note.toAbsolutePath()
+                                                .normalize()
+                                                .equals(place)));
 
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
@@ -61,6 +74,9 @@ public final class Predecessors implements OldArchives {
                         isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
+            if (missesFirst) {
+                DurableFiles.write(notes.resolve(UNREACHED), "", DurableFiles.PRIVATE);
+            }
             // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
             // missing.
             DurableFiles.write(notes.resolve(OWN), "archive\n", DurableFiles.PRIVATE);
@@ -68,7 +84,7 @@ public final class Predecessors implements OldArchives {
             throw CommandException.cannot("write to", notes, e);
         }
         DurableFiles.syncTree(notes);
-        return !places.isEmpty();
+        return !places.isEmpty() && !missesFirst;
     }
 
     @Override
@@ -76,15 +92,18 @@ public final class Predecessors implements OldArchives {
         if (Files.notExists(notes.resolve(OWN))) {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
+        if (Files.exists(notes.resolve(UNREACHED))) {
+            return Posting.failed("the backup's venue never opened, and no archive of the one before it is known");
+        }
         try {
             OldWitness.tell(cluster);
             List<Disk> archives = new ArrayList<>();
-            for (Path note : notes()) {
+            for (Path note : archiveNotes()) {
                 archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));
             }
             archives.forEach(archive -> new EndNotices(archive)
                     .post(cluster.file().history(), UUID.randomUUID().toString()));
-            return new Posting(archives.size(), "");
+            return new Posting(archives.size(), archives.isEmpty() ? "no archive of it is known" : "");
         } catch (UncheckedIOException | CommandException e) {
             return Posting.failed(String.valueOf(e.getMessage()));
         }
@@ -95,7 +114,7 @@ public final class Predecessors implements OldArchives {
         Posting posting = post();
         if (posting.archives() == 0) {
             throw new CommandException("the old cluster could not be told to stop: "
-                    + (posting.failure().isEmpty() ? "no archive of it is known" : posting.failure())
+                    + posting.failure()
                     + ". If it is stopped for good, add --without-notice");
         }
         Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
@@ -109,9 +128,19 @@ public final class Predecessors implements OldArchives {
         return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
     }
 
-    void copyTo(Path backup) {
-        notes().forEach(note ->
-                DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note))));
+    /** All but those of buckets, which hold their keys. */
+    List<Path> keylessNotes() {
+        return notes().stream().filter(note -> !isBucket(note)).toList();
+    }
+
+    private List<Path> archiveNotes() {
+        return notes().stream().filter(note -> !note.endsWith(UNREACHED)).toList();
+    }
+
+    void copyTo(Path backup, boolean withKeys) {
+        (withKeys ? notes() : keylessNotes())
+                .forEach(note ->
+                        DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note))));
     }
 
     private static boolean isBucket(Path note) {

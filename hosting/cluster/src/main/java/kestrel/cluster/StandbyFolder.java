@@ -14,6 +14,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
+import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;
@@ -97,7 +98,8 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds).write(standby);
+                SecretFile.ofFollowed(standby).write(secrets);
+                new FollowedFile(pairing, witness.name(), funds).write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
@@ -128,7 +130,8 @@ public final class StandbyFolder {
     private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {
         return promoted.file().site() > other.file().site()
                 && other.file().id() == promoted.file().id()
-                && FollowedFile.read(promoted)
+                && SecretFile.ofFollowed(promoted)
+                        .read()
                         .origin()
                         .equals(other.spec().secret().get().origin());
     }
@@ -153,6 +156,6 @@ public final class StandbyFolder {
         plan.matching = Math.max(Placement.TWINS, count.applyAsInt(Role.MATCHING));
         plan.gateways = count.applyAsInt(Role.GATEWAY);
         plan.spares = count.applyAsInt(Role.SPARE);
-        return plan.members(count.applyAsInt(Role.FUNDS) / ClusterSpec.MEMBERS);
+        return plan.members(new ClusterSpec(0, "", processes, Tuning.DEFAULT).partitions());
     }
 }

@@ -49,7 +49,8 @@ public final class Losses {
         DETAIL,
         REFERENCE,
         MAKER_FEE,
-        TAKER_FEE
+        TAKER_FEE,
+        REBATE
     }
 
     public static final String HEADER =
@@ -89,7 +90,7 @@ public final class Losses {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-            if (kind == LaneRecord.REQUEST && withRequests) {
+            if (kind == LaneRecord.REQUEST && withRequests && !results.request.isTriggered()) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE) {
                 addTrade(stamp, asSettled(results.request, results.trade));
@@ -175,6 +176,7 @@ public final class Losses {
         settled.makerOrder = trade.makerOrder;
         settled.makerFee = trade.makerFee;
         settled.takerFee = trade.takerFee;
+        settled.rebate = trade.rebate;
         return settled;
     }
 
@@ -187,8 +189,9 @@ public final class Losses {
         row.put(Column.MAKER_ACCOUNT, trade.makerAccount);
         row.put(Column.MAKER_ORDER, trade.makerOrder);
         row.put(Column.DETAIL, Words.of(trade.takerSide));
-        row.put(Column.MAKER_FEE, fee(trade, trade.takerSide.opposite()));
-        row.put(Column.TAKER_FEE, fee(trade, trade.takerSide));
+        row.put(Column.MAKER_FEE, received(trade, trade.takerSide.opposite(), trade.makerFee));
+        row.put(Column.TAKER_FEE, received(trade, trade.takerSide, trade.takerFee));
+        row.put(Column.REBATE, received(trade, trade.takerSide, trade.rebate));
         add("trade", stamp, row);
     }
 
@@ -204,10 +207,10 @@ public final class Losses {
     }
 
     /** In the asset that the side receives. */
-    private BigDecimal fee(LedgerTrade trade, Side side) {
+    private BigDecimal received(LedgerTrade trade, Side side, long units) {
         return isListed(trade.pair)
-                ? amount(markets.pair(trade.pair).receivedAsset(side), trade.fee(side))
-                : BigDecimal.valueOf(trade.fee(side));
+                ? amount(markets.pair(trade.pair).receivedAsset(side), units)
+                : BigDecimal.valueOf(units);
     }
 
     private BigDecimal amount(int asset, long units) {

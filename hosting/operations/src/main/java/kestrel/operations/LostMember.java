@@ -24,24 +24,30 @@ final class LostMember {
                 && Site.leader(site.survey(), process.partition()).isEmpty();
     }
 
-    /** Returns once both other members have it on their disks. Only then may the successor start. */
-    static void relocate(Site site, ProcessSpec successor) {
-        List<String> survivors = site.folder.spec().members(successor.partition()).stream()
-                .filter(member -> !member.equals(successor.name()))
+    /** For members of one group. Returns once its other members have the addresses on their disks. Only then may a successor start. */
+    static void relocate(Site site, List<ProcessSpec> successors) {
+        int partition = successors.getFirst().partition();
+        List<String> survivors = site.folder.spec().members(partition).stream()
+                .filter(member -> successors.stream()
+                        .noneMatch(successor -> successor.name().equals(member)))
                 .toList();
         var survey = site.survey();
         if (!survey.processes().keySet().containsAll(survivors)) {
             throw new CommandException(
-                    "funds partition " + successor.partition() + " has no leader, so " + String.join(" and ", survivors)
-                            + " must both run; start them, or see the runbooks if two disks are lost");
+                    "funds partition " + partition + " has no leader, so " + String.join(" and ", survivors)
+                            + (survivors.size() == 1
+                                    ? " must run; start it"
+                                    : " must both run; start them, or name both members if two machines are lost"));
         }
 
-        Encoder question = question(successor, survey);
-        for (String survivor : survivors) {
-            site.await(
-                    survivor + " to take the new address",
-                    () -> Site.unless(
-                            give(site, survivor, question), "it does not answer, or has been given a later one"));
+        for (ProcessSpec successor : successors) {
+            Encoder question = question(successor, survey);
+            for (String survivor : survivors) {
+                site.await(
+                        survivor + " to take the new address",
+                        () -> Site.unless(
+                                give(site, survivor, question), "it does not answer, or has been given a later one"));
+            }
         }
     }
 

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -21,7 +23,7 @@ import kestrel.protocol.operate.NoteBackup;
  *
  * @param stamp no funds entry in the backup is later
  * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
- * @param parts the funds partitions in order, then the services of the placement
+ * @param parts the funds partitions in order, any order log, then the services of the placement
  * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
  */
 public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive) {
@@ -43,11 +45,29 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
 
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
-        return fundsParts().stream().map(Part::end).toList();
+        return fundsParts().stream()
+                .filter(part -> !part.service().equals(ServiceNames.ORDER))
+                .map(Part::end)
+                .toList();
+    }
+
+    Optional<Part> orderPart() {
+        return parts.stream()
+                .filter(part -> part.service().equals(ServiceNames.ORDER))
+                .findFirst();
+    }
+
+    /** As {@link NoteBackup} has them. */
+    List<Long> endPositions() {
+        return Stream.concat(
+                        fundsEnds().stream().map(Cursor::position),
+                        orderPart().stream()
+                                .flatMap(part -> Stream.of(0L, part.end().position())))
+                .toList();
     }
 
     NoteBackup note() {
-        return new NoteBackup(fundsEnds().stream().map(Cursor::position).toList());
+        return new NoteBackup(endPositions());
     }
 
     List<Part> fundsParts() {

@@ -12,6 +12,7 @@ import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.history.Checkpoints;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
@@ -20,6 +21,7 @@ import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Stamp;
@@ -128,14 +130,13 @@ final class OldSnapshots {
             List<Survey.Copy> members = survey.copies(service);
             return members.stream().anyMatch(member -> {
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
-                wiring.inputCursor(
-                                lane,
-                                header,
-                                wiring.spec().process(member.process()).partition())
-                        .write(question);
-                return site.remote
-                        .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
-                        .orElse(false);
+                Cursor from = wiring.inputCursor(
+                        lane, header, wiring.spec().process(member.process()).partition());
+                from.write(question);
+                return LaneCursors.isHandedOver(from)
+                        || site.remote
+                                .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
+                                .orElse(false);
             });
         });
     }

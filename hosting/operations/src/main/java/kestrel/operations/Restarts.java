@@ -50,7 +50,7 @@ public final class Restarts {
      * @param successor empty for either follower
      */
     public static String handOver(Site site, int partition, String successor) {
-        if (partition < 0 || partition >= site.folder.spec().partitions()) {
+        if (!site.folder.spec().groups().contains(partition)) {
             throw new CommandException("there is no funds partition " + partition);
         }
         if (!successor.isEmpty() && !site.folder.spec().members(partition).contains(successor)) {

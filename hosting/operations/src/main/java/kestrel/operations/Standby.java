@@ -11,10 +11,12 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.StandbyFolder;
 import kestrel.cluster.WitnessPlace;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Sites;
@@ -69,7 +71,11 @@ public final class Standby {
             SitePlanner.whyNoStandby(site.survey().wiring().venue()).ifPresent(why -> {
                 throw new CommandException(why);
             });
-            List<ProcessSpec> processes = site.processes();
+            // A split that was called off can leave members of an order log that is not in use.
+            List<Integer> groups = site.survey().wiring().groups();
+            List<ProcessSpec> processes = site.processes().stream()
+                    .filter(process -> groups.contains(process.partition()))
+                    .toList();
             StandbyFolder folder = new StandbyFolder(live, processes, before.live() + 1, path, plan);
             Sites pair = before.paired(new SecureRandom().nextLong() | 1, witness.name(), LEASE_MILLIS);
             witness.install(live);
@@ -137,7 +143,10 @@ public final class Standby {
                 Progress.say("the witness now names this site; waiting for the other's lease to run out");
             }
         }
-        Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
+        Site.await(
+                "this site to take over",
+                timeout,
+                () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
         return remark("promote the standby site");
     }
 
@@ -152,6 +161,14 @@ public final class Standby {
             return false;
         });
         return !follows(last);
+    }
+
+    private boolean isEveryGroupLed() {
+        List<String> members = cluster.folder().members(Role.FUNDS).stream()
+                .map(ProcessSpec::name)
+                .toList();
+        return cluster.status(members).stream().filter(ProcessState::isLeader).count()
+                >= members.size() / ClusterSpec.MEMBERS;
     }
 
     private void requireGateway() {

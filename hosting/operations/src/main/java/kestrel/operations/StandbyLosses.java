@@ -3,11 +3,14 @@ package kestrel.operations;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.audit.LaneSources;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -15,6 +18,7 @@ import kestrel.cluster.Progress;
 import kestrel.cluster.StandbyFolder;
 import kestrel.history.Checkpoints;
 import kestrel.log.Cursor;
+import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
@@ -22,7 +26,10 @@ import kestrel.log.SnapshotHeader;
 import kestrel.matching.WorkBudget;
 import kestrel.node.Machines;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -30,16 +37,28 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds on the old site's disks what a forced promotion lost. The requests are in its funds log. A shard tells its results before it
  * writes them, so the trades are made again from that log. Nothing is written to those disks.
  */
 public final class StandbyLosses {
+    private record Shard(Restored<DerivedMachine> state, LaneSources sources, List<Cursor> taken) {}
+
+    private record Head(int source, Entry entry, Supplier<@Nullable Entry> rest) {}
+
     private final ClusterFolder old;
+    private final Wiring wiring;
+    private final Losses losses;
+    private final List<Shard> shards = new ArrayList<>();
+    private final BatchReader batch = new BatchReader();
+    private final FeedbackCursors unused = new FeedbackCursors(List.of());
+    private final Encoder results = new Encoder();
     private final Folder archive;
     private final Venue venue;
     private final long cutMicros;
@@ -47,6 +66,8 @@ public final class StandbyLosses {
     private StandbyLosses(ClusterFolder old, Venue venue, long cutMicros) {
         this.old = old;
         this.venue = venue;
+        wiring = new Wiring(old.spec(), venue.withPlacement(venue.placement().withEnrolled(List.of())));
+        losses = new Losses(venue.listing());
         this.cutMicros = cutMicros;
         archive = new Folder(new ArchivePlace(old).open(), "", old.file().id());
     }
@@ -58,43 +79,77 @@ public final class StandbyLosses {
         if (promoted.isStandby()) {
             throw new CommandException("this standby has not been promoted");
         }
+        if (venue.sites().cut().size() != venue.listing().partitions()) {
+            throw new CommandException("a funds partition has been added since the promotion");
+        }
         return new StandbyLosses(old, venue, venue.sites().sinceMicros()).replay();
     }
 
     private Losses replay() {
+        int sources = wiring.groups().size();
+        for (int index = 0; index < wiring.shards(); index++) {
+            int shard = index;
+            Restored<DerivedMachine> state = stateBeforeCut(shard);
+            List<Cursor> taken = IntStream.range(0, sources)
+                    .mapToObj(source -> wiring.inputCursor(shard, state.header(), source))
+                    .toList();
+            shards.add(new Shard(state, new LaneSources(wiring, shard, state.header()), taken));
+        }
+        PriorityQueue<Head> merge = new PriorityQueue<>(Comparator.comparingLong(head -> head.entry.stamp()));
+        IntStream.range(0, sources).forEach(source -> offer(source, open(source), merge));
+        for (Head head; (head = merge.poll()) != null; offer(head.source, head.rest, merge)) {
+            take(head.source, head.entry);
+        }
+        return losses;
+    }
+
+    private static void offer(int source, Supplier<@Nullable Entry> entries, PriorityQueue<Head> merge) {
+        Entry next = entries.get();
+        if (next != null) {
+            merge.add(new Head(source, next, entries));
+        }
+    }
+
+    /** From the cut, or from where a shard needs it if that is earlier. */
+    private Supplier<@Nullable Entry> open(int source) {
+        int group = wiring.groups().get(source);
         AbandonedLog log = new AbandonedLog(
-                old.spec().members(0).stream().map(this::data).toList(), archive, ServiceNames.funds(0));
-        List<Restored<DerivedMachine>> shards = IntStream.range(
-                        0, venue.listing().shards())
-                .mapToObj(this::stateBeforeCut)
-                .toList();
-        Cursor from = Collections.min(
-                shards.stream().map(shard -> shard.header().input(0)).toList(),
-                Comparator.comparingLong(Cursor::position));
-        Losses losses = new Losses(venue.listing());
-        BatchReader batch = new BatchReader();
-        FeedbackCursors unused = new FeedbackCursors(List.of());
-        Decoder copy = new Decoder();
-        Encoder results = new Encoder();
-        log.read(from, entry -> {
-            boolean lost = Stamp.micros(entry.stamp()) > cutMicros;
-            batch.read(entry.payload(), unused);
-            for (int lane = 0; lane < batch.laneLimit(); lane++) {
-                Decoder slice = batch.slice(lane);
-                if (lost) {
-                    losses.addSlice(entry.stamp(), copy.wrap(slice.array(), slice.offset(), slice.remaining()));
-                }
-                if (slice.hasRemaining()
-                        && lane < shards.size()
-                        && entry.end() > shards.get(lane).header().input(0).position()) {
-                    shards.get(lane).machine().apply(0, entry.stamp(), slice, results.clear());
-                    if (lost && !results.isEmpty()) {
-                        losses.addTrades(entry.stamp(), copy.wrap(results));
-                    }
+                old.spec().members(group).stream().map(this::data).toList(), archive, ServiceNames.funds(group));
+        Stream<Cursor> needed = shards.stream()
+                .map(shard -> shard.taken.get(source))
+                .filter(cursor -> !LaneCursors.isHandedOver(cursor));
+        Stream<Cursor> cut = group == ClusterSpec.ORDER
+                ? Stream.empty()
+                : Stream.of(log.before(venue.sites().cut().get(group)));
+        return log.read(Stream.concat(needed, cut)
+                .min(Comparator.comparingLong(Cursor::position))
+                .orElseThrow());
+    }
+
+    private void take(int source, Entry entry) {
+        long stamp = entry.stamp();
+        boolean orders = wiring.groups().get(source) == ClusterSpec.ORDER;
+        batch.read(entry.payload(), unused);
+        List<Long> batches = orders ? OrderMachine.batchStamps(batch.body()) : List.of(stamp);
+        boolean lost = Stamp.micros(stamp) > cutMicros
+                || batches.stream().anyMatch(one -> one > venue.sites().cut().get(Stamp.partition(one)));
+        for (int lane = 0; lane < venue.listing().lanes(); lane++) {
+            Decoder whole = batch.slice(lane);
+            Supplier<Decoder> slice = () -> new Decoder().wrap(whole.array(), whole.offset(), whole.remaining());
+            if (lost && !orders) {
+                losses.addSlice(stamp, slice.get());
+            }
+            Shard shard = lane < shards.size() && whole.hasRemaining() ? shards.get(lane) : null;
+            if (shard != null
+                    && shard.sources.isOpen(source)
+                    && entry.end() > shard.taken.get(source).position()) {
+                shard.sources.follow(source, slice.get());
+                shard.state.machine().apply(source, stamp, slice.get(), results.clear());
+                if (lost && !results.isEmpty()) {
+                    losses.addTrades(stamp, new Decoder().wrap(results));
                 }
             }
-        });
-        return losses;
+        }
     }
 
     /** The latest that a twin or the archive has, or else the empty one. */

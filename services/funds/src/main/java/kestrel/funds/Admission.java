@@ -40,6 +40,8 @@ final class Admission {
         }
     }
 
+    final StraightPath straightPath;
+
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -70,6 +72,7 @@ final class Admission {
         this.recorder = recorder;
         this.outbox = outbox;
         this.capacity = capacity;
+        straightPath = new StraightPath(state, context, this, receipts, removals, capacity, sweeps);
         quotes = new QuoteAdmission(state, this, recorder, capacity);
     }
 
@@ -129,14 +132,18 @@ final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
+        if (request.cancels()) {
+            // It has no amounts to misread, and its sender may not have heard of a relisting.
+            request.pair = state.latestIdOf(request.pair);
+        }
         if (request.isOfLadder()) {
-            return TermsCheck.judgeForLadder(request, state.pair(request.pair));
+            return receipts.weighFault(request, TermsCheck.judgeForLadder(request, state.pair(request.pair)));
         }
         Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
         if (fault == null && !request.isPlain()) {
             fault = TermsCheck.faultInOptions(request);
         }
-        return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
+        return receipts.weighFault(request, fault);
     }
 
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
@@ -204,7 +211,8 @@ final class Admission {
     }
 
     /** Why what a FIX replace says of its order is wrong, or null. */
-    private @Nullable Reason misfit(Request replace, int target) {
+    @Nullable
+    Reason misfit(Request replace, int target) {
         if (target == NONE) {
             return null;
         }
@@ -227,53 +235,10 @@ final class Admission {
         return isStale && request.action != Action.QUOTE ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
-    /**
-     * Whether the next so many plain requests can meet no obstacle but their own: nothing is paused, short, overdue or in doubt.
-     * It holds until something else than {@link #acceptIfPlain} changes the state.
-     */
-    boolean isCalm(int requests) {
-        return !state.isPaused()
-                && context.pressure() == null
-                && context.doubtMicros() == 0
-                && !removals.hasOverdue()
-                && !OrderShares.isCounted(
-                        state.places() + (long) requests, capacity.limits().openOrders())
-                && !OrderShares.isCounted(
-                        state.notes.size() + (long) requests, capacity.limits().notedOrders())
-                && receipts.isAmpleFor(requests)
-                && capacity.books().isAmpleFor(requests, state)
-                && state.balances.size() < capacity.limits().balances();
-    }
-
-    /**
-     * The straight path, for a request without an answer while all {@link #isCalm}. It accepts what {@link #decide} would accept at
-     * once, with the same bytes. Otherwise it has no effect and returns false, and so never has to say why.
-     */
-    boolean acceptIfPlain(Attachment from, Envelope sender, Request request, int likelySubject) {
-        if (request.action.ordinal() > Action.REPLACE.ordinal()
-                || fault(sender, request) != null
-                || !(request.isPlain() || hasPlainEffect(from, request))) {
-            return false;
-        }
-        Pair pair = state.pair(request.pair);
-        if (state.lanes.backlog(pair.shard()) >= capacity.limits().shardBacklog()
-                || state.orders.find(request.account, request.clientOrderId) != NONE) {
-            return false;
-        }
-        int subject = state.subjectOf(request, likelySubject);
-        boolean fits = request.action == Action.CANCEL
-                ? fundAmendment(request, pair, NONE)
-                : fitsPlainly(from, request, pair, subject);
-        if (!fits || !from.throttle.admits(request)) {
-            return false;
-        }
-        accept(from, request, subject);
-        return true;
-    }
-
     /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
-    private boolean hasPlainEffect(Attachment from, Request request) {
-        return request.options.expiresAt() == 0
+    boolean hasPlainEffect(Attachment from, Request request) {
+        return TermsCheck.faultInOptions(request) == null
+                && request.options.expiresAt() == 0
                 && request.firstSentMicros == 0
                 && receipts.repeat(request) == null
                 && TermsCheck.faultInFields(request, state.rules.active()) == null
@@ -281,25 +246,8 @@ final class Admission {
                 && (request.action == Action.NEW || !state.isMisnamed(request));
     }
 
-    /** For an order or a replace. Sets its lock. */
-    private boolean fitsPlainly(Attachment from, Request request, Pair pair, int subject) {
-        if (!context.isShardLive(pair.shard()) || state.restrictions.against(request, pair, context.micros()) != null) {
-            return false;
-        }
-        if (request.action == Action.REPLACE) {
-            return (request.isPlain() || misfit(request, subject) == null)
-                    && fundAmendment(request, pair, subject)
-                    && (subject == NONE || sweeps.reach(request) == 0);
-        }
-        if (request.market || request.tif == TimeInForce.FOK || hasTooManyOrders(from, request)) {
-            return false;
-        }
-        request.locked = pair.paid(request.side, request.price, request.quantity);
-        return request.locked <= state.balances.available(subject) && sweeps.reach(request) == 0;
-    }
-
     /** Gives a cancel or replace the terms that are logged, and returns whether its account has what it must lock. */
-    private boolean fundAmendment(Request request, Pair pair, int target) {
+    boolean fundAmendment(Request request, Pair pair, int target) {
         request.market = false;
         request.maxSpend = 0;
         request.tif = request.action == Action.REPLACE ? request.tif : TimeInForce.GTC;
@@ -310,7 +258,7 @@ final class Admission {
 
     boolean hasTooManyOrders(Attachment from, Request order) {
         return from.openOrders != 0
-                && order.tif.canRest()
+                && order.mayStayOpen()
                 && state.stakes.hasOrders(
                         order.account, from.openOrders, state.listing().shards());
     }
@@ -392,7 +340,7 @@ final class Admission {
         BookRoom books = capacity.books();
         return state.shares.allowsOrder(
                         key.keyTag, state.places(), capacity.limits().openOrders())
-                && (!order.tif.canRest()
+                && (!order.mayStayOpen()
                         || (books.allowsKey(shard, key.keyTag, state)
                                 && books.allowsOrder(shard, isNoted(order), state)))
                 && (state.balances.size() < capacity.limits().balances()
@@ -522,14 +470,13 @@ final class Admission {
     }
 
     Verdict accept(Attachment from, Request request, int subject) {
-        receipts.onAccepted(from, request);
-        record(from, request, subject);
-        return Verdict.ACCEPTED;
-    }
-
-    private void record(Attachment from, Request request, int subject) {
+        if (!request.isPlain()) {
+            receipts.onAccepted(from, request);
+        }
         request.session = from.shortNumber;
+        state.terms.addTo(request);
         recorder.accept(request, subject);
-        outbox.answer(from, request.number, Sessions.accepted(request.locked));
+        outbox.answerAccepted(from, request.number, request.locked);
+        return Verdict.ACCEPTED;
     }
 }

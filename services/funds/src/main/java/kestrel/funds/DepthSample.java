@@ -4,20 +4,27 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Orders;
+import kestrel.funds.tables.StopPrices;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
 /**
  * Estimates how many resting orders a taker would meet. Funds keeps no books, since every order would pay for them. It
  * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between.
+ * Of a ladder, one level stands for its side.
  */
 final class DepthSample {
     private static final int SAMPLES = 1024;
     private static final long KEEP_NANOS = 200_000_000;
 
-    /** @param rank rises as the price gets worse for a taker */
-    private record Sample(int book, long rank, long lots) implements Comparable<Sample> {
+    /**
+     * Stands for so many orders of these lots each.
+     *
+     * @param rank rises as the price gets worse for a taker
+     */
+    private record Sample(int book, long rank, long lots, long orders) implements Comparable<Sample> {
         @Override
         public int compareTo(Sample other) {
             int order = book != other.book ? Integer.compare(book, other.book) : Long.compare(rank, other.rank);
@@ -26,16 +33,23 @@ final class DepthSample {
     }
 
     private final Orders orders;
+    private final Ladders ladders;
+    private final StopPrices stops;
     private final Waiters clock;
     private final List<Sample> samples = new ArrayList<>();
     /** For each side of each pair, where its samples start and the rank of the first. */
     private int[] starts = {};
 
     private long[] bestRanks = {};
+    /** How many orders the samples before each stand for, and last all of them. */
+    private final long[] ordersBefore = new long[2 * SAMPLES + 1];
+
     private int spacing;
     private long staleNanos;
 
-    DepthSample(Orders orders, Waiters clock) {
+    DepthSample(Orders orders, Ladders ladders, StopPrices stops, Waiters clock) {
+        this.ladders = ladders;
+        this.stops = stops;
         this.orders = orders;
         this.clock = clock;
     }
@@ -69,10 +83,10 @@ final class DepthSample {
             if (sample.book != book || sample.rank > limit) {
                 break;
             }
-            long whole = Math.min(spacing, lotsLeft / sample.lots);
+            long whole = Math.min(sample.orders, lotsLeft / sample.lots);
             met += whole;
             lotsLeft -= whole * sample.lots;
-            if (whole < spacing) {
+            if (whole < sample.orders) {
                 break;
             }
         }
@@ -83,8 +97,8 @@ final class DepthSample {
     long ordersWithinPriceOf(Request taker) {
         int book = bookOf(taker);
         // No sample has so many lots, so this gives the place after the last that is within the price.
-        int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE));
-        return (long) (end - starts[book]) * spacing;
+        int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE, 0));
+        return ordersBefore[end] - ordersBefore[starts[book]];
     }
 
     /** The side of its pair that it takes from. */
@@ -98,13 +112,16 @@ final class DepthSample {
         samples.clear();
         // The clock's nanoseconds choose the slots, so that no client can place its orders between them.
         for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
-                Side side = orders.side(slot);
-                long lots = Math.clamp(orders.openLots(slot), 1, Long.MAX_VALUE - 1);
-                samples.add(new Sample(book(orders.pair(slot), side), rank(side, orders.price(slot)), lots));
+            if (orders.inUse(slot) && orders.isLadder(slot)) {
+                addLevels(slot);
+            } else if (orders.inUse(slot) && orders.canRest(slot) && stops.of(slot) == 0) {
+                add(slot, orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
             }
         }
         samples.sort(null);
+        for (int i = 0; i < samples.size(); i++) {
+            ordersBefore[i + 1] = ordersBefore[i] + samples.get(i).orders;
+        }
         int books = samples.isEmpty() ? 0 : samples.getLast().book + 1;
         starts = new int[books];
         bestRanks = new long[books];
@@ -113,6 +130,27 @@ final class DepthSample {
             starts[samples.get(i).book] = i;
             bestRanks[samples.get(i).book] = samples.get(i).rank;
         }
+    }
+
+    private void addLevels(int slot) {
+        int ladder = ladders.find(orders.account(slot), orders.pair(slot));
+        for (Side side : Side.values()) {
+            int count = ladders.levelCount(ladder, side);
+            if (count > 0) {
+                int level = Math.floorMod(clock.now() + slot / spacing, count);
+                add(
+                        slot,
+                        side,
+                        ladders.price(ladder, side, level),
+                        ladders.openLots(ladder, side, level),
+                        (long) spacing * count);
+            }
+        }
+    }
+
+    private void add(int slot, Side side, long price, long lots, long count) {
+        samples.add(new Sample(
+                book(orders.pair(slot), side), rank(side, price), Math.clamp(lots, 1, Long.MAX_VALUE - 1), count));
     }
 
     private static long worstRank(Request taker) {

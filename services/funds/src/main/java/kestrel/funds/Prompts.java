@@ -40,7 +40,7 @@ public final class Prompts {
         this.recorder = recorder;
     }
 
-    /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross. */
+    /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross, and for the end of a pair's orders. */
     public void onOperated(Operation operation, Listing before) {
         if (operation instanceof SetReference(int pair, long ticks)) {
             send(new Prompt(pair, false, ticks));
@@ -52,7 +52,8 @@ public final class Prompts {
             if (lostItsBreaker(pair, before)) {
                 // A trip may be on its way, so the phase that funds knows does not decide this.
                 send(new Prompt(pair.id(), true, 0));
-            } else if ((named || moved) && (isInAuction(pair) || !isAnswered(pair))) {
+            } else if ((named || moved)
+                    && (isInAuction(pair) || !isAnswered(pair) || pair.state().hasEnded())) {
                 send(new Prompt(pair.id(), named, 0));
             }
         }

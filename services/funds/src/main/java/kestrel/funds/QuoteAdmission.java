@@ -70,9 +70,12 @@ final class QuoteAdmission {
     private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
         int shards = state.listing().shards();
         FillLimits sums = quotes.values.sums;
-        boolean isNew =
-                !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
-        if (isNew && (long) sums.size() * shards >= mostQuoters()) {
+        boolean isNew = protect.quantity > 0
+                && !sums.isCounting(protect.account, pair.quote())
+                && !sums.hasTripped(protect.account, pair.quote());
+        long keyTag = from.throttle.keyTag;
+        int most = Math.ceilDiv(mostQuoters(), shards);
+        if (isNew && !state.shares.allowsValueLimit(quotes.values.countOf(keyTag), sums.size(), most)) {
             return admission.deny(from, protect, Reason.AT_CAPACITY);
         } else if (IntStream.range(0, shards)
                 .anyMatch(shard ->
@@ -80,6 +83,9 @@ final class QuoteAdmission {
             return admission.deny(from, protect, Reason.OVERLOADED);
         }
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
+        if (isNew && OrderShares.isCounted(sums.size(), most)) {
+            recorder.chargeValueLimit(protect.account, pair.quote(), keyTag);
+        }
         recorder.send(new ValueLimit(
                 protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
         return accept(from, protect);

@@ -50,6 +50,8 @@ final class Replayer {
     private final Request[] requests =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final int[] prefetched = new int[Lookahead.GROUP];
+    private final Decoder blob = new Decoder();
+    private byte[] body = {};
     private int changeCount;
     private int numberAt;
     private int requestAt;
@@ -75,6 +77,7 @@ final class Replayer {
         Arrays.fill(startedSlices, null);
         resultStamp = 0;
         Decoder in = batch.body();
+        body = in.array();
         while (in.hasRemaining()) {
             if (changeCount == changes.length) {
                 flush();
@@ -110,13 +113,13 @@ final class Replayer {
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
                 state.operate(slice.operated());
             }
-            case TAPE_APPENDED -> {
-                flush();
-                state.tapes.append(in.count(), in.blob(new Decoder()));
-            }
-            case RENAMED -> {
-                flush();
-                state.rename(in.count(), RequestOptions.readLabel(in));
+            case TAPE_APPENDED, RENAMED -> {
+                numbers[numberAt++] = in.varint();
+                int start = in.offset();
+                in.skip(in.count());
+                numbers[numberAt++] = start;
+                numbers[numberAt++] = (long) in.offset() - start;
+                changes[changeCount++] = change;
             }
             case LADDER_CHANGED -> {
                 flush();
@@ -161,8 +164,6 @@ final class Replayer {
         changes[changeCount++] = change;
         switch (change) {
             case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
-            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
-            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
             case FILLED -> prefetch.filledOrder((int) numbers[first]);
             case POSTED -> prefetch.balance((int) numbers[first + 1]);
             default -> {}
@@ -197,8 +198,10 @@ final class Replayer {
             case VALUE_LIMIT_SENT ->
                 state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
             case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
+            case VALUE_LIMIT_CHARGED -> state.quotes.values.charge(number(), count(), number());
             case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
             case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case REBATED -> state.moveRebate(count(), number(), count(), Decoder.unzigzag(number()));
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
                 int order = count();
@@ -206,6 +209,7 @@ final class Replayer {
             }
             case ENDED_RELEASING -> state.end(count(), number());
             case REPLACE_ENDED -> state.endReplace(count(), number() != 0, number(), number());
+            case STOP_PRICE_SET -> state.stops.set(count(), number());
             case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
             case RESULTS_APPLIED -> {
                 int shard = count();
@@ -235,16 +239,19 @@ final class Replayer {
 
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
             case RECEIPT_KEPT ->
-                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
-            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
-            case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
-            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
-            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
-            case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
+                state.receipts.add(number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.earlier.noteName(count(), (int) number());
+            case ORIGIN_NOTED -> state.receipts.earlier.noteOrigin(count(), (int) number());
+            case REQUEST_FINISHED -> state.receipts.earlier.finish(count(), code(OUTCOMES));
+            case IDENTIFIED -> state.receipts.identify((int) number(), (int) number());
+            case RECEIPT_FINISHED -> state.receipts.file.finish(number(), code(OUTCOMES));
+            case DATE_BEGUN -> state.receipts.date(number(), count());
+            case ORDER_FINISHED -> state.receipts.finishOrder(count(), code(OUTCOMES), number(), number());
+            case RECEIPTS_FILED -> state.receipts.earlier.fileOldest(count(), number());
             case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
             case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
-            case RECEIPTS_DATED -> state.receipts.date(number());
-            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
+            case RECEIPTS_DATED -> state.receipts.earlier.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.earlier.dropOldest(count());
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
@@ -255,14 +262,17 @@ final class Replayer {
             case KEY_NUMBER_FREED -> state.keyNumbers.free(count());
             case TIMER_STOPPED -> state.timers.stop(count());
             case TAPE_OPENED -> state.tapes.open(number(), number(), number());
+            case TAPE_APPENDED -> state.tapes.append(count(), blob().blob(blob));
+            case RENAMED -> state.rename(count(), RequestOptions.readLabel(blob()));
             case TAPE_SEALED -> state.tapes.seal(count(), number());
             case TAPE_USED -> state.tapes.noteUse(count(), number(), number() != 0);
+            case TAPE_LOCATED -> state.tapeDirectory.note(number(), number(), count());
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }
@@ -300,6 +310,11 @@ final class Replayer {
 
     private long number() {
         return numbers[numberAt++];
+    }
+
+    /** With its length. */
+    private Decoder blob() {
+        return blob.wrap(body, count(), count());
     }
 
     private int count() {

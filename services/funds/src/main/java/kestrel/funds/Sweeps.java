@@ -30,15 +30,18 @@ final class Sweeps {
         this.state = state;
         this.context = context;
         this.waiters = waiters;
-        depth = new DepthSample(state.orders, waiters);
+        depth = new DepthSample(state.orders, state.quotes.ladders, state.stops, waiters);
     }
 
     /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */
     long reach(Request taker) {
+        if (taker.isStop()) {
+            return 0;
+        }
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }
-        if (state.orders.size() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
+        if (state.places() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
             return 0;
         }
         if (state.phases.of(taker.pair).collects()) {

@@ -25,6 +25,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.RelistPair;
 import org.junit.jupiter.api.Test;
 
 /** Requests marked once, and the calls that tell what became of things. Funds has 48 KiB for their receipts. */
@@ -116,6 +117,28 @@ class OnceTest extends Story {
                         buy(1, listed, 10, 5).with(ONCE), buy(1, BTC_USD, 10, 5).with(ONCE)))
                 .containsExactly("repeated", "duplicate_id");
         assertThat(fate(1).reason()).isEqualTo(Reason.UNKNOWN_PAIR);
+    }
+
+    @Test
+    void thatRejectionAlsoStandsForAStop() {
+        Request early = buy(1, UnlistedPair.code("NEW"), 0, 0).withStop(0).with(ONCE);
+        assertThat(answers(early)).containsExactly("unknown_pair");
+        int next = venue.listing.pairs().size();
+        client.ask(new Call.Operate(
+                1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
+
+        assertThat(answers(buy(1, next, 10, 5).withStop(9).with(ONCE))).containsExactly("repeated");
+    }
+
+    @Test
+    void aResendThatIsOffTheGridOfAnApiWhichHasMissedTheRelistingIsOnlyRefused() {
+        int next = venue.listing.pairs().size();
+        client.ask(new Call.Operate(1, 1, new RelistPair(BTC_USD, 2, 2)));
+        assertThat(answers(buy(1, next, 1_000_000, 5).with(ONCE))).containsExactly("insufficient_funds");
+
+        assertThat(answers(
+                        buy(1, BTC_USD, 0, 0).with(ONCE), buy(2, BTC_USD, 0, 0).with(ONCE)))
+                .containsExactly("not_ready", "bad_price");
     }
 
     @Test

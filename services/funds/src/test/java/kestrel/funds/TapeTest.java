@@ -205,7 +205,8 @@ class TapeTest extends Story {
                         opened.roomBytes(),
                         opened.windowBytes(),
                         opened.nowMicros(),
-                        opened.mayHavePredecessor()));
+                        opened.mayHavePredecessor(),
+                        0));
     }
 
     private boolean exists(long name) {

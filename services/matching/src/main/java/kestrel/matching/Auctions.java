@@ -35,6 +35,7 @@ final class Auctions {
     private final Expiries expiries;
     private final PriceSearch search;
     private final Uncross uncross;
+    private final Cascade cascade;
     private final WorkBudget budget;
     private final LongArray progress;
     private long nowMicros;
@@ -49,6 +50,7 @@ final class Auctions {
             Expiries expiries,
             PriceSearch search,
             Uncross uncross,
+            Cascade cascade,
             WorkBudget budget) {
         this.pairs = pairs;
         this.phases = phases;
@@ -58,6 +60,7 @@ final class Auctions {
         this.expiries = expiries;
         this.search = search;
         this.uncross = uncross;
+        this.cascade = cascade;
         this.budget = budget;
         progress = memory.newArray();
     }
@@ -90,7 +93,8 @@ final class Auctions {
     }
 
     boolean take(Prompt prompt) {
-        if (!follow(pairs.get(prompt.pair()), prompt.endsPause())) {
+        // The stops that follow an uncross may trip the breaker again, and the same prompt must not end that pause too.
+        if (!(cascade.isUnderWay() ? cascade.run() : follow(pairs.get(prompt.pair()), prompt.endsPause()))) {
             return false;
         }
         if (prompt.referenceTicks() != 0) {
@@ -129,7 +133,7 @@ final class Auctions {
             return false;
         }
         reopen(pair, price);
-        return true;
+        return cascade.followUncross(pair.id(), price);
     }
 
     private boolean findPrice(Pair pair) {

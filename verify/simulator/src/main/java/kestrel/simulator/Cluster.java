@@ -15,6 +15,8 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
@@ -31,6 +33,7 @@ final class Cluster {
     final Host watcher;
     final Inspector inspector;
     final LogAgreement logs = new LogAgreement();
+    final SpareMachines spares = new SpareMachines();
     private final Map<String, Machine> byName = new HashMap<>();
     private final SimDisk sharedArchive;
     private final @Nullable Map<String, SimDisk> ownArchives;
@@ -123,7 +126,7 @@ final class Cluster {
 
     /** Empty if the archive is shared. */
     Optional<SimDisk> archiveOf(Machine machine) {
-        return Optional.ofNullable(ownArchives == null ? null : ownArchives.get(machine.name()));
+        return Optional.ofNullable(ownArchives == null ? null : ownArchives.get(machine.host.name()));
     }
 
     /** Whether a service has in fact had two bad copies at once. Only that excuses staying down. */
@@ -148,14 +151,32 @@ final class Cluster {
         return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", ""));
     }
 
+    /** Whether the log has given this machine's process another address. */
+    boolean isMoved(Machine machine) {
+        return !wiring().spec().process(machine.name()).equals(machine.process);
+    }
+
+    /** It gets a simulated machine of its own, with the spare's address, and takes the old one's place in {@link #machines}. */
+    void startSuccessor(Enrolment successor) {
+        if (machine(successor.name()).isDestroyed()) {
+            latest = latest.with(new Placement(List.of()).withEnrolled(List.of(successor)));
+            machines.remove(machine(successor.name()));
+            addMachine(latest, latest.process(successor.name()), world.host(successor.name() + "'"));
+        }
+    }
+
     private Machine addMachine(ClusterSpec file, ProcessSpec process) {
-        SimDisk disk = world.host(process.name()).disk();
+        return addMachine(file, process, world.host(process.name()));
+    }
+
+    private Machine addMachine(ClusterSpec file, ProcessSpec process, Host host) {
+        SimDisk disk = host.disk();
         SimDisk archive = ownArchives == null
                 ? sharedArchive
-                : ownArchives.computeIfAbsent(
-                        process.name(), _ -> world.host(process.name()).disk("archive"));
-        var launch = new Program.Launch(file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper);
-        Machine machine = new Machine(world, process, launch, this::isBeyondRepair, this::isFinalized);
+                : ownArchives.computeIfAbsent(host.name(), _ -> host.disk("archive"));
+        var launch = new Program.Launch(
+                file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper, spares);
+        Machine machine = new Machine(world, process, host, launch, this::isBeyondRepair, this::isFinalized);
         machines.add(machine);
         byName.put(process.name(), machine);
         return machine;

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import java.util.Set;
 import java.util.SplittableRandom;
 import kestrel.protocol.Allowance;
 
@@ -9,27 +10,25 @@ import kestrel.protocol.Allowance;
  *
  * @param used false leaves plain orders, cancels and replaces, each with a fresh id
  * @param allowance of the traders' key
- * @param auctions whether pairs have breakers that the traffic trips, and an operator holds auctions
- * @param quotes whether traders also quote, and set their protection
  */
-record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes) {
+record Controls(boolean used, Allowance allowance, SplittableRandom random, Set<Feature> features) {
     static Controls draw(long seed) {
         SplittableRandom random = new SplittableRandom(Long.reverse(seed));
         boolean used = random.nextInt(4) > 0;
         int rate = used && random.nextInt(4) == 0 ? random.nextInt(30, 200) : 0;
         int openOrders = used && random.nextInt(4) == 0 ? random.nextInt(2, 12) : 0;
-        return new Controls(used, new Allowance(rate, openOrders), random, false, false);
+        return new Controls(used, new Allowance(rate, openOrders), random, Set.of());
     }
 
     static Controls none() {
-        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false, false);
+        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), Set.of());
     }
 
-    Controls withAuctions() {
-        return new Controls(true, allowance, random, true, quotes);
+    Controls with(Set<Feature> wanted) {
+        return wanted.isEmpty() ? this : new Controls(true, allowance, random, wanted);
     }
 
-    Controls withQuotes() {
-        return new Controls(true, allowance, random, auctions, true);
+    boolean has(Feature feature) {
+        return features.contains(feature);
     }
 }

@@ -19,5 +19,9 @@ enum Drill {
     /** The whole run has a small disk budget, which a consumer's outage fills. Trading must then resume by itself. */
     FULL_BUDGET,
     /** A consumer stays cut from one copy of its upstream, which must be trimmed all the same. */
-    CUT_CONSUMER
+    CUT_CONSUMER,
+    /** Two members of a funds group lose their disks at once. See {@link MemberDrills}. */
+    TWO_MEMBERS_LOST,
+    /** A funds member's machine is destroyed, and a spare's takes its place. */
+    MEMBER_HEALED
 }

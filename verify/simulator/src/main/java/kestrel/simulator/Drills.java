@@ -68,6 +68,8 @@ final class Drills {
             case ARCHIVE_AWAY -> unmountArchives();
             case FULL_BUDGET -> fillBudget();
             case CUT_CONSUMER -> cutConsumer();
+            case TWO_MEMBERS_LOST -> new MemberDrills(world, scenario, cluster, await, random).loseTwo();
+            case MEMBER_HEALED -> new MemberDrills(world, scenario, cluster, await, random).healFromSpare();
         }
     }
 

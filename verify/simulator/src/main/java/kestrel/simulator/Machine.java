@@ -42,11 +42,13 @@ final class Machine {
     private long downUntilNanos;
     private boolean damaged;
     private boolean foreign;
+    private boolean replaced;
 
     /** {@code mayGiveUp} holds once a run is beyond repair, when stopping on a broken invariant is the right answer. */
     Machine(
             World world,
             ProcessSpec process,
+            Host host,
             Program.Launch launch,
             BooleanSupplier mayGiveUp,
             BooleanSupplier finalized) {
@@ -55,7 +57,7 @@ final class Machine {
         this.launch = launch;
         this.finalized = finalized;
         this.mayGiveUp = mayGiveUp;
-        host = world.host(process.name());
+        this.host = host;
         host.onCrash(this::onCrash);
     }
 
@@ -145,6 +147,14 @@ final class Machine {
         downUntilNanos = Long.MAX_VALUE;
     }
 
+    /** Starts once more, and may then stop because another machine has its name. */
+    void returnReplaced() {
+        replaced = true;
+        downUntilNanos = 0;
+        startIfDue();
+        downUntilNanos = Long.MAX_VALUE;
+    }
+
     boolean isDestroyed() {
         return downUntilNanos == Long.MAX_VALUE;
     }
@@ -223,6 +233,7 @@ final class Machine {
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)
                 && !(cause.getCause() instanceof NoSuchFileException missing && deleted.contains(missing.getFile()))
+                && !(replaced && message.contains("has been replaced"))
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
                 && !(mayGiveUp.getAsBoolean() && message.startsWith("broken invariant"))) {
             throw new Failure(name() + " stopped: " + cause, cause);

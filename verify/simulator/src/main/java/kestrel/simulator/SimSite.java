@@ -51,12 +51,13 @@ final class SimSite {
             Host host = world.host(name);
             WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
             mounts.put(name, mount);
-            var launch =
-                    new Program.Launch(spec, process.name(), host.disk(), archive, blueprint.tradesPerEntry(), false);
+            var launch = new Program.Launch(
+                    spec, process.name(), host.disk(), archive, blueprint.tradesPerEntry(), false, new SpareMachines());
             machines.add(new Machine(
                     world,
                     new ProcessSpec(
                             name, process.role(), process.address(), process.partition(), process.clientAddress()),
+                    host,
                     launch,
                     () -> false,
                     () -> false));
@@ -91,7 +92,8 @@ final class SimSite {
     }
 
     boolean leads() {
-        return machines.stream().anyMatch(machine -> machine.isFunds() && machine.leads());
+        return machines.stream()
+                .anyMatch(machine -> machine.isFunds() && !machine.process.keepsOrderLog() && machine.leads());
     }
 
     WitnessMount mountOf(Machine machine) {

@@ -15,6 +15,8 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.log.Folder;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -32,6 +34,7 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.AddPartition;
+import kestrel.protocol.operate.Enrol;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.Host;
@@ -87,13 +90,32 @@ class GrowthTest {
     }
 
     @Test
+    void aLogThatWasLostBeforeTheForkDoesNotCountAgainstALaterLoss() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        members.getLast().stop(false, Duration.ofSeconds(2));
+        market.pass(1);
+        members.getFirst().stop(true, Duration.ofMillis(100));
+        long clusterId = market.cluster.blueprint.spec().id();
+        new Folder(members.getFirst().host.disk(), Store.logPath(ServiceNames.funds(1)), clusterId).deleteAll();
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+
+        members.forEach(member -> member.stop(true, Duration.ofMillis(100)));
+        members.getLast().host.disk().wipe();
+        market.pass(2);
+        market.requireService();
+    }
+
+    @Test
     void aMemberThatStaysAwayCallsThePartitionOffWithNoRefusal() {
         Market market = new Market(1);
         market.addPartition(0).getLast().destroy();
         market.within(1, () -> market.isAt(Split.Stage.COPYING));
         market.within(5, () -> market.venue().placement().splits().isEmpty());
 
-        assertThat(market.venue().placement().enrolled()).isEmpty();
+        assertThat(market.venue().placement().enrolled())
+                .extracting(Enrolment::role)
+                .containsOnly(Enrolment.ORDER_ROLE);
         assertThat(market.refusals).isEmpty();
     }
 
@@ -193,6 +215,28 @@ class GrowthTest {
         assertThat(batch.summary()).contains("partition_added", "shard_isolated");
     }
 
+    @Test
+    void aHandoverThatNeverCommitsMisleadsNobody() {
+        Market market = new Market(1);
+        List<Machine> first = market.cluster.holders(ServiceNames.funds(0));
+        Machine leader = first.stream().filter(Machine::leads).findFirst().orElseThrow();
+        List<Machine> added = market.addPartition(0);
+        // The leader forks within a moment of their catching up.
+        market.within(
+                2,
+                () -> added.stream()
+                        .allMatch(member -> new Copy(ServiceNames.funds(1), member)
+                                .status()
+                                .filter(status -> status.live())
+                                .isPresent()));
+        first.forEach(member -> market.world.network().cut(leader.host, member.host));
+        market.pass(1);
+        market.world.network().healAll();
+
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+        market.requireService();
+    }
+
     @Tag("slow")
     @ParameterizedTest
     @ValueSource(longs = {4, 8, 12, 16})
@@ -244,6 +288,7 @@ class GrowthTest {
         }
 
         List<Machine> addPartition(int from) {
+            cluster.addOrderMembers().forEach(member -> operate(new Enrol(member.enrolment())));
             List<ProcessSpec> members = cluster.addMembers();
             operate(new AddPartition(
                     from,

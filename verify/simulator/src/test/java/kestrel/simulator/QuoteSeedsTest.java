@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -18,7 +19,12 @@ class QuoteSeedsTest {
         Run.Trace trace = new Run.Trace(line -> trips.addAndGet(line.contains("< pulled") ? 1 : 0), true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed -> Run.withQuotes(seed, 0, false, seed % 3 == 0, trace))
+                .mapToObj(seed -> Run.with(
+                        seed % 3 == 0 ? Set.of(Feature.QUOTES, Feature.AUCTIONS) : Set.of(Feature.QUOTES),
+                        seed,
+                        0,
+                        false,
+                        trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import kestrel.platform.RarePath;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,16 +17,44 @@ class SeedsTest {
     private static final int RUNS = 250;
 
     @Test
-    void aBatchPassesAndReachesEveryRarePath() {
+    void aBatchPassesAndReachesEveryRarePathThatIsNotStaged() {
         Batch batch =
                 Batch.run(1_000_000, RUNS, 0, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
         assertThat(batch.failures()).isEmpty();
-        assertThat(batch.missedPaths()).isEmpty();
+        // Each of these comes in one run of about 140, so the next two tests stage them.
+        assertThat(batch.missedPaths()).isSubsetOf(RarePath.HOLE_REGENERATED, RarePath.SPLIT_CALLED_OFF);
         assertThat(batch.struck()).containsExactly(Fault.values());
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
         assertThat(batch.count(Result.Ending.PARTLY_CHECKED)).isLessThan(RUNS / 25);
         // A rule that turned most of the traffic down would pass every other check.
         assertThat(batch.fills()).isGreaterThan(RUNS * 160L);
+    }
+
+    @Test
+    void aSplitIsCalledOffInAStormWhileANewMemberStaysAway() {
+        List<Result> results = new ArrayList<>();
+        Batch batch = Batch.run(1_000_000, 24, Run::withAbsentNewMember, 4, false, results::add);
+
+        assertThat(batch.failures()).isEmpty();
+        assertThat(results)
+                .filteredOn(result -> result.rarePaths().containsKey(RarePath.SPLIT_CALLED_OFF))
+                .hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void twinsWithTheSameDamageRegenerateTheHole() {
+        long[] seeds = LongStream.range(1_000_000, 1_002_000)
+                .filter(seed -> Plot.draw(seed, 0).drill() == Drill.SAME_DAMAGE)
+                .toArray();
+        Batch batch = Batch.run(
+                0,
+                seeds.length,
+                run -> Run.forSeed(seeds[(int) run], 0, false, null),
+                Math.min(8, Runtime.getRuntime().availableProcessors()),
+                false,
+                _ -> {});
+        assertThat(batch.failures()).isEmpty();
+        assertThat(batch.missedPaths()).doesNotContain(RarePath.HOLE_REGENERATED);
     }
 
     /**
@@ -64,6 +94,12 @@ class SeedsTest {
     })
     void aSeedThatOnceFailedPasses(long seed, String bug) {
         assertThat(Run.ofPlainRequests(seed).failure()).as(bug).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4, 8, 12, 52})
+    void theOrderLogsFirstSeedsPass(long seed) {
+        assertThat(Run.forSeed(seed, 0, false, null).failure()).isEmpty();
     }
 
     @Test

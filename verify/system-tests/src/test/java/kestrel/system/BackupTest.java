@@ -150,7 +150,7 @@ class BackupTest {
                     .isNotEmpty()
                     .hasSize(all.size() - (int) kept.lines().count());
             assertThat(lost)
-                    .anyMatch(row -> row.matches("transfer,.*,USD,-1,withdrawal,\"wire,9\",,"))
+                    .anyMatch(row -> row.matches("transfer,.*,USD,-1,withdrawal,\"wire,9\",,,"))
                     .anyMatch(row -> row.matches("operation,[^,]*,7,.*\"freeze account 7 by operator\".*"));
         }
         try (TestCluster restored = restore("saved", "restored")) {
@@ -204,6 +204,25 @@ class BackupTest {
                     .anyMatch(row -> row.matches("transfer,.*,GOLD,2.5,deposit,.*"))
                     .anyMatch(row -> row.matches("request,.*,GOLD-USD,,2400,1.5,.*"))
                     .anyMatch(row -> row.contains("list pair GOLD-USD: tick 0.05, lot 0.01"));
+        }
+    }
+
+    @Test
+    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() {
+        try (TestCluster cluster = new TestCluster(
+                files.resolve("old"),
+                "--set=segment_bytes=4096",
+                "--set=cache_bytes=4096",
+                "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            while (cluster.firstLedgerFile("settlement-0") == 0 || cluster.firstLedgerFile("settlement-1") == 0) {
+                cluster.trade(500);
+            }
+            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("ledger"));
+
+            assertThat(cluster.run("backup", to("saved")).err())
+                    .contains("cannot be read")
+                    .doesNotContain("\tat ");
         }
     }
 
@@ -300,7 +319,6 @@ class BackupTest {
     void theNoteOfAnUnfinishedCommandIsInThePartThatIsNotCopiedToOtherHosts() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.succeed("up");
-            // All three, since one that was still starting would have no pid on file by which to stop it.
             for (String member : List.of("funds-3", "funds-4", "funds-5")) {
                 Files.writeString(cluster.folder.path().resolve("jvm/" + member + ".options"), "-XX:Nonsense");
             }
@@ -310,6 +328,33 @@ class BackupTest {
             assertThat(cluster.folder.reload().path().resolve("adding-partition"))
                     .doesNotExist();
             assertThat(cluster.folder.dataDir("adding-partition")).exists();
+        }
+    }
+
+    @Test
+    void aForcedRecoveryOfTheOrderLogListsWhatOnlyItsLostMembersHad() throws IOException {
+        String kept;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--partitions=2", NO_RECORD)) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            kept = cluster.succeed("trades");
+            cluster.succeed("ready-to-stop", "order-2");
+            cluster.handle.processes().stop(List.of("order-2"));
+            Path lost = Files.writeString(
+                    files.resolve("later.csv"),
+                    OrderFile.COLUMNS
+                            + "\n0,1,new,999998,BTC-USD,buy,limit,gtc,1,1,\n0,2,new,999999,BTC-USD,sell,limit,ioc,1,1,\n");
+            cluster.succeed("send", "--file=" + lost);
+            assertThat(cluster.succeed("trades")).isNotEqualTo(kept);
+            loseDisks(cluster, List.of("order-0", "order-1"));
+
+            assertThat(String.join("\n", forceRecover(cluster))).contains(",999998,", ",999999,");
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(kept);
+            restored.succeed("venue open");
+            restored.trade(200);
+            restored.succeed("audit");
         }
     }
 

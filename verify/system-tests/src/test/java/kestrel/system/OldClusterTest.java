@@ -189,6 +189,45 @@ class OldClusterTest {
         }
     }
 
+    @Test
+    void withNoOldArchiveTheVenueOpensOnlyOnceAnOperatorVouches() {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            var _ = backUp(old);
+            old.deleteArchiveFolder();
+        }
+        try (TestCluster restored = restore("unopened", "--no-archive")) {
+            restored.succeed("up");
+            assertThat(restored.run("venue open").err()).contains("no archive of it is known", "venue end-old-cluster");
+            ClusterFolder.deleteTree(files.resolve("backup"));
+            restored.succeed("backup", "--to=" + files.resolve("backup"));
+        }
+        // Its archive can be written to, but a notice there would not reach the first cluster.
+        try (TestCluster restored = restore("again")) {
+            restored.succeed("up");
+            assertThat(restored.run("venue open").err()).contains("never opened");
+            restored.succeed("venue end-old-cluster --without-notice");
+            restored.succeed("venue open");
+        }
+    }
+
+    @Test
+    void aBackupInTheArchiveHandsTheOldClusterOnToo() {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            Path notices = backUp(old);
+            try (TestCluster restored = restore("unopened")) {
+                restored.succeed("up");
+                restored.succeed("backup");
+            }
+            Invocation.in(files.resolve("again"), "restore", "--from=" + files.resolve("unopened/archive"))
+                    .output();
+            try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("again")))) {
+                restored.succeed("up");
+                restored.succeed("venue open");
+                assertThat(notices).isNotEmptyDirectory();
+            }
+        }
+    }
+
     /** Leaves it stopped, and returns where its notices would be. */
     private Path backUp(TestCluster old) {
         old.upAndFund();

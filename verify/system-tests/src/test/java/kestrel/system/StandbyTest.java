@@ -9,6 +9,7 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
@@ -37,7 +38,7 @@ class StandbyTest {
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 first.trade(300);
                 assertThat(first.succeed("status")).contains("could be promoted");
-                assertThat(first.run("partition add").err()).contains("has one funds partition");
+                assertThat(first.run("partition add").err()).contains("cannot follow a new partition");
                 assertThat(first.run("standby promote").err()).contains("is not a standby's folder");
                 assertThat(init(first, files.resolve("third")).err()).contains("the venue has a standby");
                 assertThat(second.run("balances").err()).contains("only follows");
@@ -110,7 +111,7 @@ class StandbyTest {
 
     @Test
     void aStandbyThatWasDetachedWhileAwayCannotBePromoted() throws IOException {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+        try (TestCluster first = new TestCluster(files.resolve("first"), "--partitions=2")) {
             first.upAndFund();
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 second.succeed("down");
@@ -206,6 +207,33 @@ class StandbyTest {
                             back.list(back.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
                     assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
                 }
+            }
+        }
+    }
+
+    @Test
+    void theSecretChangesWhileTheStandbyFollows() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.succeed("up");
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("secret add");
+                TestCluster.await(() ->
+                        first.run("secret retire").err().contains("standby/funds-0,standby/funds-1,standby/funds-2"));
+
+                Files.copy(
+                        files.resolve("first/credentials/cluster.toml"),
+                        files.resolve("second/credentials/followed-secret.toml"),
+                        StandardCopyOption.REPLACE_EXISTING);
+                TestCluster.await(() -> first.run("secret retire").out().contains("refuses the old secret"));
+                second.succeed("secret add");
+                TestCluster.await(() -> second.run("secret retire").out().contains("refuses the old secret"));
+
+                // The links are then all new, and a deposit is confirmed only once the standby has it.
+                first.succeed("down");
+                first.upAndFund();
+                awaitReady(second);
+                second.succeed("standby promote");
+                second.trade(50);
             }
         }
     }

@@ -34,6 +34,7 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
                 match.price(),
                 match.quantity(),
                 received.fee(),
+                (side == Side.BUY ? reversal.quote() : reversal.base()).rebate(),
                 true);
         ReverseTrade.Orders orders = match.orders();
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();

@@ -66,7 +66,9 @@ public sealed interface Reply
                         in.varint(),
                         in.varint(),
                         in.varint(),
-                        in.flag());
+                        in.flag(),
+                        in.varint());
+            case TapeReply.Located.TYPE -> new TapeReply.Located(in.varint());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
             case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown reply " + type);

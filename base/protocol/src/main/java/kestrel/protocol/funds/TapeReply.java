@@ -14,6 +14,7 @@ public sealed interface TapeReply extends Reply {
      * @param windowBytes as in {@link Appended}
      * @param nowMicros the venue's time
      * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
+     * @param elsewhere a bit for each partition that may have this tape
      */
     record Opened(
             long callId,
@@ -24,7 +25,8 @@ public sealed interface TapeReply extends Reply {
             long roomBytes,
             long windowBytes,
             long nowMicros,
-            boolean mayHavePredecessor)
+            boolean mayHavePredecessor,
+            long elsewhere)
             implements TapeReply {
         static final int TYPE = 48;
 
@@ -39,7 +41,17 @@ public sealed interface TapeReply extends Reply {
                     .varint(roomBytes)
                     .varint(windowBytes)
                     .varint(nowMicros)
-                    .flag(mayHavePredecessor);
+                    .flag(mayHavePredecessor)
+                    .varint(elsewhere);
+        }
+    }
+
+    record Located(long callId) implements TapeReply {
+        static final int TYPE = 51;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId);
         }
     }
 

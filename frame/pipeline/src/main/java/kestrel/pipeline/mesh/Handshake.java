@@ -103,12 +103,14 @@ final class Handshake {
 
     /** Whether the other end has proved one of the secrets that this end has now. */
     boolean sharesSecret() {
-        for (String secret : spec.secret().get().all()) {
-            byte[] right = sign(peersSide, secret);
-            for (int at = 0; at + SIGNATURE_BYTES <= peersSignatures.length; at += SIGNATURE_BYTES) {
-                if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {
-                    return true;
-                }
+        return spec.secret().get().all().stream().anyMatch(this::hasProved);
+    }
+
+    boolean hasProved(String secret) {
+        byte[] right = sign(peersSide, secret);
+        for (int at = 0; at + SIGNATURE_BYTES <= peersSignatures.length; at += SIGNATURE_BYTES) {
+            if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {
+                return true;
             }
         }
         return false;

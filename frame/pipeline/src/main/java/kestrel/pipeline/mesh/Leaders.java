@@ -61,6 +61,7 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
+        mesh.highWater().follow(this::venue);
         mesh.on(
                 MessageType.RELOCATIONS,
                 (_, message) -> message.list(Relocation::read).forEach(this::relocate));
@@ -147,6 +148,10 @@ public final class Leaders {
                 throw new ConfigurationException(
                         "the venue has " + committed.listing().partitions()
                                 + " funds partitions, and this cluster file has fewer; copy the current one here");
+            }
+            if (needsEveryPartition && committed.listing().partitions() > 1 && orderLog == null) {
+                throw new ConfigurationException(
+                        "the venue has several funds partitions, and this cluster file has no order log; copy the current one here");
             }
             if (venue == null || venue.rulebook() != committed.rulebook()) {
                 mesh.speak(VersionRange.from(committed.rulebook()));

@@ -214,6 +214,12 @@ public final class Link {
         }
     }
 
+    public boolean knowsNewestSecret() {
+        return open
+                && handshake != null
+                && handshake.hasProved(mesh.spec().secret().get().newest());
+    }
+
     void onProvedAgain(Decoder proof) {
         Objects.requireNonNull(handshake).onProvedAgain(proof);
     }
@@ -242,6 +248,7 @@ public final class Link {
             return;
         }
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
+        to.trustPeer();
         open = true;
         generation++;
         mesh.changed(this);

@@ -8,6 +8,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Health;
+import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -42,6 +43,8 @@ public final class Consensus {
     private @Nullable FollowerFeed successor;
 
     private long handOverBy;
+    private long ledTerm;
+    private Runnable onLedTerm = () -> {};
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -54,7 +57,7 @@ public final class Consensus {
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
         election = new Election(group, couldServe);
-        recovery = new Recovery(group, store, null);
+        recovery = new Recovery(group, store, this::noteLed, null);
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
@@ -77,6 +80,35 @@ public final class Consensus {
                 recovery.askAfresh();
             }
         });
+    }
+
+    /** The latest term that this member knows to have had a leader. All that it takes as committed was committed by then. */
+    public long ledTerm() {
+        return ledTerm;
+    }
+
+    /** The listener hears of a rise before anything of the new term can be passed on. */
+    public void onLedTerm(Runnable listener) {
+        onLedTerm = listener;
+    }
+
+    private void noteLed(long term) {
+        if (term > ledTerm) {
+            ledTerm = term;
+            onLedTerm.run();
+        }
+    }
+
+    public Tail tail() {
+        return log == null ? new Tail(0, 0) : log.tail();
+    }
+
+    public HighWater.Holding holding() {
+        if (recovery == null) {
+            return HighWater.Holding.ALL_IT_SYNCED;
+        }
+        boolean lost = group.isRefilling() || (log == null ? store.needsSnapshot() : log.log.end() == 0);
+        return lost ? HighWater.Holding.LOST : HighWater.Holding.UNSURE;
     }
 
     public @Nullable Leader leader() {
@@ -168,11 +200,13 @@ public final class Consensus {
 
     public void open(ReplicatedLog opened) {
         log = opened;
+        noteLed(opened.tail().term());
     }
 
     /** For a member that has run since before its group could vote or commit, and so has nothing to recover. */
     public void found() {
         recovery = null;
+        group.setRefilling(false);
         observe(Objects.requireNonNull(log).tail().term());
     }
 
@@ -186,7 +220,8 @@ public final class Consensus {
         stepDown(cause);
         follower = null;
         if (recovery == null) {
-            recovery = new Recovery(group, store, Objects.requireNonNull(log).tail());
+            recovery = new Recovery(
+                    group, store, this::noteLed, Objects.requireNonNull(log).tail());
         }
         log = null;
     }
@@ -264,8 +299,8 @@ public final class Consensus {
         // An append still on its way could commit here on the strength of a sync that the asker's disk has lost.
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
-            Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0, recovery == null)
+            boolean heardBoth = recovery != null && recovery.hasHeardBoth();
+            new Recovery.Standing(group.term(), tail(), holding(), heardBoth)
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }
@@ -296,6 +331,7 @@ public final class Consensus {
                 && election.onVote(from, message, log.tail())) {
             long now = group.host.platform().nanos();
             election.standDown(now);
+            noteLed(group.term());
             leader = new Leader(group, log, store, now - election.stoodAt(), now);
             group.note("leads term " + group.term());
             leader.takeBack(group.indexOf(from));
@@ -324,6 +360,7 @@ public final class Consensus {
         observe(term);
         Invariant.check(leader == null, "a term has one leader");
         if (follower == null || !follower.link.equals(from)) {
+            noteLed(term);
             follower = new Follower(group, log, store, from, scratch);
             election.standDown(0);
         }

@@ -1,13 +1,18 @@
 package kestrel.replication.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.mesh.HighWater.Holding;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -24,20 +29,21 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, whether it has lost a log that it had, and whether it has recovered since its start. */
-    record Standing(long term, Tail tail, boolean refilling, boolean recovered) {
+    /** A member's term and log, and whether it is recovering and has an answer from each of the others. */
+    record Standing(long term, Tail tail, Holding holding, boolean heardBoth) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.flag(refilling).flag(recovered);
+            out.code(holding).flag(heardBoth);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.flag(), in.flag());
+            return new Standing(in.varint(), Tail.read(in), in.code(Holding.values()), in.flag());
         }
     }
 
     private final Group group;
     private final Store<?> store;
+    private final LongConsumer beforeEntriesOfTerm;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     /** The log to reach; null until enough members have answered. */
     private @Nullable Tail target;
@@ -54,9 +60,11 @@ public final class Recovery {
     private long complainAt;
     private @Nullable String deadEnd;
     private @Nullable String silent;
+    private @Nullable RollCall rollCall;
 
     /** {@code known} is for a member that has kept running, and must only regain the log that it had. */
-    Recovery(Group group, Store<?> store, @Nullable Tail known) {
+    Recovery(Group group, Store<?> store, LongConsumer beforeEntriesOfTerm, @Nullable Tail known) {
+        this.beforeEntriesOfTerm = beforeEntriesOfTerm;
         this.group = group;
         this.store = store;
         target = known;
@@ -79,6 +87,10 @@ public final class Recovery {
         return silent;
     }
 
+    boolean hasHeardBoth() {
+        return standings.size() == group.peers.size();
+    }
+
     boolean isDone(ReplicatedLog log) {
         return target != null
                 && !target.isAfter(log.tail())
@@ -89,6 +101,9 @@ public final class Recovery {
     void onStanding(int member, long askedAt, Standing standing) {
         if (askedAt >= askedFrom) {
             standings.put(member, standing);
+            if (rollCall != null) {
+                rollCall.onTail(member, askedAt, standing.tail());
+            }
         }
     }
 
@@ -98,6 +113,7 @@ public final class Recovery {
      */
     void askAfresh() {
         standings.clear();
+        rollCall = null;
         askedFrom = group.host.platform().nanos() + 1;
         askAt = askedFrom;
     }
@@ -114,6 +130,9 @@ public final class Recovery {
                 peer.link().send();
             }
         }
+        if (rollCall != null) {
+            rollCall.onTail(group.self, nowNanos, log.tail());
+        }
         int best = group.self;
         Tail bestTail = log.tail();
         for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
@@ -124,7 +143,7 @@ public final class Recovery {
         }
         Membership membership = Membership.of(bestTail.epoch());
         silent = isVouchedFor() ? null : silentMember(membership);
-        String lost = silent == null ? lostLogs(membership) : null;
+        String lost = silent == null && !isVouchedFor() ? lostLogs(membership, nowNanos) : null;
         String obstacle = silent == null ? lost : silent;
         // It is told only once it has been noted, and no longer than it holds.
         deadEnd = nowNanos >= complainAt || lost == null ? lost : deadEnd;
@@ -172,7 +191,7 @@ public final class Recovery {
     /** One answer is enough if every commit and every election needs that member. */
     private boolean isVouchedFor() {
         return standings.entrySet().stream()
-                .anyMatch(answer -> answer.getValue().recovered()
+                .anyMatch(answer -> answer.getValue().holding() == Holding.ALL_IT_SYNCED
                         && Membership.of(answer.getValue().tail().epoch()).isInEveryQuorum(answer.getKey()));
     }
 
@@ -186,15 +205,41 @@ public final class Recovery {
         return null;
     }
 
-    private @Nullable String lostLogs(Membership membership) {
-        int emptyLogs = group.isRefilling() && !membership.isOut(group.self) ? 1 : 0;
-        for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
-            emptyLogs += answer.getValue().refilling() && !membership.isOut(answer.getKey()) ? 1 : 0;
+    private @Nullable String lostLogs(Membership membership, long nowNanos) {
+        List<Integer> kept = IntStream.range(0, ClusterSpec.MEMBERS)
+                .filter(member -> membership.isOut(member) || !hasLostLog(member))
+                .boxed()
+                .toList();
+        if (kept.size() > 1) {
+            rollCall = null;
+            return null;
         }
-        return emptyLogs > 1
-                ? emptyLogs
-                        + " members have lost their logs, so acknowledged requests may be gone. Put their disks back, or see the runbooks for a forced recovery"
-                : null;
+        String doubt = kept.isEmpty() || hasLostLog(kept.getFirst())
+                ? "No member has its log" + RollCall.REMEDY
+                : doubtOf(kept.getFirst(), nowNanos);
+        return doubt == null
+                ? null
+                : (ClusterSpec.MEMBERS - kept.size())
+                        + " members have lost their logs, so acknowledged requests may be gone. " + doubt;
+    }
+
+    private boolean hasLostLog(int member) {
+        Standing standing = standings.get(member);
+        return member == group.self ? group.isRefilling() : standing != null && standing.holding() == Holding.LOST;
+    }
+
+    private @Nullable String doubtOf(int survivor, long nowNanos) {
+        if (rollCall == null || rollCall.survivor != survivor) {
+            // The survivor takes entries from a lost run's connection until that member's next run has asked it.
+            if (!hasHeardBoth()
+                    || standings.values().stream()
+                            .anyMatch(other -> other.holding() == Holding.LOST && !other.heardBoth())) {
+                return "One of them does not reach both others. Start what is down" + RollCall.REMEDY;
+            }
+            rollCall = new RollCall(group, survivor, nowNanos);
+            complainAt = Math.max(complainAt, nowNanos + COMPLAINT_NANOS / 2);
+        }
+        return rollCall.doubt(nowNanos);
     }
 
     private void adopt(Tail best) {
@@ -247,6 +292,7 @@ public final class Recovery {
             return false;
         }
         Block block = new Block(answer.remaining()).read(answer);
+        beforeEntriesOfTerm.accept(theirs.term());
         if (!log.merge(block)) {
             return false;
         }

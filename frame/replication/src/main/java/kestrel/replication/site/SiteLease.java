@@ -51,7 +51,7 @@ public final class SiteLease {
         this.group = group;
         this.site = site;
         clock = new LeaseClock(group.host.platform());
-        standby = new StandbyProgress(group.host.mesh());
+        standby = new StandbyProgress(group.host.mesh(), group.partition);
     }
 
     /**
@@ -110,7 +110,8 @@ public final class SiteLease {
                 "",
                 standby.shortfall(nowNanos),
                 0,
-                standby.rules(nowNanos));
+                standby.rules(nowNanos),
+                standby.knowingNewestSecret());
     }
 
     StandbyProgress standby() {

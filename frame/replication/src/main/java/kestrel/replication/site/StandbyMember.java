@@ -47,6 +47,12 @@ public final class StandbyMember {
 
         /** How far the state has taken each shard's log, and last the ledger. */
         List<Cursor> takenResults();
+
+        /** For the order log: by partition, the stamp of the last batch in the state. Empty unless that state has committed. */
+        List<Long> orderedStamps(long leastTerm);
+
+        /** Whether it has heard of a venue that its own site runs. */
+        boolean isSiteLive();
     }
 
     private final Group group;
@@ -57,6 +63,9 @@ public final class StandbyMember {
     private final Owner owner;
     private final FollowedSite followed;
     private final StandbyPeers peers;
+    /** Null if the venue has one partition. */
+    private final @Nullable StandbyCut cut;
+
     private final Witness witness;
     private final Derivation derivation;
     private final InstalledRules rules;
@@ -84,6 +93,8 @@ public final class StandbyMember {
         spec = Objects.requireNonNull(site.standby());
         followed = new FollowedSite(group, spec, this::answerForLease);
         peers = new StandbyPeers(group);
+        List<Integer> groups = spec.followed().groups();
+        cut = groups.size() == 1 ? null : new StandbyCut(group, groups, () -> owner.orderedStamps(site.firstTerm()));
         witness =
                 new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
@@ -94,7 +105,9 @@ public final class StandbyMember {
     public boolean step(long nowNanos) {
         ReplicatedLog log = owner.log();
         followVenue();
-        followWitness(nowNanos);
+        if (speaksForSite()) {
+            followWitness(nowNanos);
+        }
         if (isPromoted(log, nowNanos)) {
             stopCopying();
             derivation.close();
@@ -106,11 +119,11 @@ public final class StandbyMember {
         long synced = log != null && counts() ? log.log.durable() : 0;
         if (log != null) {
             copy(log, nowNanos);
-            log.commitTo(peers.commit(synced));
+            commit(log, peers.commit(synced), nowNanos);
         }
         long commit = log == null ? 0 : log.commit();
         peers.tell(new StandbyPeers.Word(refuses ? Stance.REFUSES : Stance.FOLLOWS, synced, commit), nowNanos);
-        if (nowNanos >= tickAt) {
+        if (speaksForSite() && nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             shortfall = findShortfall();
             rules.step(nowNanos);
@@ -121,7 +134,8 @@ public final class StandbyMember {
         followed.report(
                 commit,
                 nowNanos,
-                () -> new StandbyProgress.Report(spec.pairing(), group.self, commit, unfitness(), rules.least()));
+                () -> new StandbyProgress.Report(
+                        spec.pairing(), group.partition, group.self, commit, unfitness(), rules.least()));
         return false;
     }
 
@@ -172,7 +186,8 @@ public final class StandbyMember {
                 obstacle(),
                 shortfall,
                 derivation.compared(),
-                rules.least());
+                rules.least(),
+                List.of());
     }
 
     public void onRequest(SiteRequest request, Consumer<String> answer) {
@@ -223,14 +238,46 @@ public final class StandbyMember {
         }
     }
 
+    private boolean speaksForSite() {
+        return group.partition == 0;
+    }
+
+    private void commit(ReplicatedLog log, long onTwo, long nowNanos) {
+        if (cut == null) {
+            log.commitTo(onTwo);
+        } else if (cut.isOrderLog()) {
+            log.commitTo(onTwo);
+            cut.tell(new StandbyCut.Word(owner.orderedStamps(0), caughtUp, 0, false), nowNanos);
+        } else {
+            log.commitTo(log.endAt(cut.orderedStamp()));
+            long attachment = sites.isBound() ? sites.attachment() : 0;
+            cut.tell(
+                    new StandbyCut.Word(
+                            List.of(log.stampAt(onTwo)), caughtUp, attachment, hasOtherSiteStopped(nowNanos)),
+                    nowNanos);
+        }
+    }
+
     private boolean isPromoted(@Nullable ReplicatedLog log, long nowNanos) {
-        if (peers.any(Stance.HAS_JOINED)
-                || group.term() > site.firstTerm()
-                || (log != null && log.tail().epoch() > 0)) {
+        boolean isEmpty = log == null ? store.needsSnapshot() : log.log.end() == 0;
+        if ((log != null && log.tail().epoch() > 0) || (isEmpty && owner.isSiteLive())) {
             return true;
         }
+        boolean hasBegun = peers.any(Stance.HAS_JOINED) || group.term() > site.firstTerm();
+        if (cut == null || cut.isOrderLog()) {
+            return hasBegun || (cut == null ? hasOtherSiteStopped(nowNanos) : cut.isReleased());
+        }
+        if (log != null && cut.finalStamp() >= 0) {
+            log.dropAfter(cut.finalStamp());
+            return true;
+        }
+        return isEmpty && hasBegun;
+    }
+
+    private boolean hasOtherSiteStopped(long nowNanos) {
         long waitNanos = sites.leaseNanos() + sites.leaseNanos() / MARGINS_PER_LEASE;
-        return sites.pairing() == spec.pairing()
+        return speaksForSite()
+                && sites.pairing() == spec.pairing()
                 && (sites.stage() == Sites.Stage.HANDED_OVER || nowNanos - waitNanos >= fencedAt);
     }
 
@@ -248,7 +295,8 @@ public final class StandbyMember {
         }
         learner = learner == null ? followed.learn(log) : learner;
         if (!census.isShortOfDisk()) {
-            learner.append(Math.max(owner.appliedPosition(), log.log.start()), _ -> false);
+            learner.append(
+                    Math.max(owner.appliedPosition(), log.log.start()), entry -> cut == null || cut.admits(entry));
         }
         if (!caughtUp && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
             caughtUp = true;
@@ -275,7 +323,13 @@ public final class StandbyMember {
         if (sites.pairing() != spec.pairing()) {
             return "its log does not name it as the venue's standby";
         }
-        return !sites.isBound() || witness.saysDetached(sites.attachment())
+        long nowNanos = group.host.platform().nanos();
+        if (cut != null && !cut.shortfall(nowNanos).isEmpty()) {
+            return cut.shortfall(nowNanos);
+        }
+        return !sites.isBound()
+                        || witness.saysDetached(sites.attachment())
+                        || (cut != null && !cut.haveAllReached(sites.attachment(), nowNanos))
                 ? SiteStatus.DETACHED
                 : derivation.describe();
     }
@@ -289,7 +343,9 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
-        return waitsFor();
+        return cut == null || !waitsFor().isEmpty()
+                ? waitsFor()
+                : cut.shortfall(group.host.platform().nanos());
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

@@ -37,6 +37,9 @@ public final class Triage {
     /** One member may find a dead machine's connection closed this much sooner than another finds it silent. */
     private static final long NOTICING_NANOS = 600_000_000;
 
+    /** When a cut ends, one member's link may come back this much sooner than another's, whose dialling backs off. */
+    private static final long REDIAL_NANOS = 2_000_000_000L;
+
     private final Group group;
     private final Leaders leaders;
     private final Consensus consensus;
@@ -47,6 +50,7 @@ public final class Triage {
     private final ZoneBalance balance;
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
+    private final Map<String, Long> excusedUntil = new HashMap<>();
     private @Nullable Peers peers;
     private long floodedUntil;
     private long followedAt;
@@ -163,7 +167,11 @@ public final class Triage {
             reachedAt.put(process, nowNanos);
         }
         boolean lasts = nowNanos - reachedAt.getOrDefault(process, 0L) > NOTICING_NANOS;
-        return new Wait(cause, cut ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
+        if (lasts) {
+            excusedUntil.put(process, nowNanos + REDIAL_NANOS);
+        }
+        boolean excuses = nowNanos < excusedUntil.getOrDefault(process, Long.MIN_VALUE);
+        return new Wait(cause, cut || excuses ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
     }
 
     private void judge(Peers known, Yardstick usual, long nowNanos) {
@@ -197,21 +205,20 @@ public final class Triage {
     private void watchGroups(Venue venue, long nowNanos) {
         boolean allLed =
                 IntStream.range(0, venue.listing().partitions()).allMatch(partition -> isLed(partition, nowNanos));
-        boolean ordered =
-                venue.ownership().partitions() > 1 && group.host.mesh().spec().hasOrderLog();
+        boolean ordered = venue.ownership().partitions() > 1;
         allLedAt = allLed ? nowNanos : allLedAt;
         lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
-        fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allLed) ? nowNanos : fedAt;
+        fedAt = !ordered || isLed(ClusterSpec.ORDER, nowNanos) ? nowNanos : fedAt;
         boolean wasStalled = stalled;
         stalled = nowNanos - fedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
-            group.note((ordered ? "the order log" : "another partition")
-                    + " has no leader, so nothing can be matched; new orders are refused until it has."
+            group.note("the order log has no leader, so nothing can be matched; new orders are refused until it has."
                     + " Start its members");
         }
     }
 
-    private boolean isLed(int other, long nowNanos) {
+    /** Whether a group has a leader that this member hears. */
+    public boolean isLed(int other, long nowNanos) {
         Link leader = leaders.leader(other);
         return other == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
     }

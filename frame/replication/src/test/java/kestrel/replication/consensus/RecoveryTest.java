@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
+import kestrel.pipeline.mesh.HighWater.Holding;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -158,7 +159,11 @@ class RecoveryTest {
             }
             answersLeftAtB -= name.equals("b") ? 1 : 0;
             Tail own = member.log().tail();
-            new Recovery.Standing(TERM, new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), false, true)
+            new Recovery.Standing(
+                            TERM,
+                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
+                            Holding.ALL_IT_SYNCED,
+                            false)
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();
         });

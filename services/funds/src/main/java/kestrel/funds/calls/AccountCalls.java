@@ -65,7 +65,7 @@ public final class AccountCalls {
                 reads.startLong(
                         caller,
                         call.callId(),
-                        barriers.current().waitToRead(read.account(), read.pair()),
+                        barriers.current().waitToRead(read.account(), state.latestIdOf(read.pair())),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
             case AccountCall.ReadFills read -> allowSearch(caller, throttle, call, read.limit());
@@ -76,7 +76,7 @@ public final class AccountCalls {
     private void allowSearch(Caller caller, Throttle throttle, AccountCall call, int rows) {
         throttle.chargeRows(Throttle.Kind.CALL, rows);
         reads.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> {
-            context.requestWatermark();
+            context.requestSeal();
             return new AccountReply.FillsAllowed(call, context.stampFloor());
         });
     }
@@ -125,7 +125,7 @@ public final class AccountCalls {
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
-                orders = finder.startReading(read.account(), read.pair());
+                orders = finder.startReading(read.account(), state.latestIdOf(read.pair()));
                 cursor = context.resultsCursor();
             } else if (!finder.follows(orders)) {
                 return new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
@@ -154,7 +154,7 @@ public final class AccountCalls {
         }
 
         private @Nullable Reason charge() {
-            int count = finder.count(read.account(), read.pair());
+            int count = finder.count(read.account(), state.latestIdOf(read.pair()));
             if (count > AccountCall.ReadOrders.MAX_ROWS) {
                 return Reason.TOO_MANY_ORDERS;
             }

@@ -14,6 +14,7 @@ import kestrel.funds.Prompts;
 import kestrel.funds.Recorder;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
+import kestrel.protocol.AccountTerms;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -31,9 +32,12 @@ import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAccounts;
 import kestrel.protocol.operate.SetAside;
+import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.WithReference;
 import kestrel.state.LeaderContext;
@@ -145,9 +149,14 @@ public final class OperatorActions {
                     .map(Key::withoutHash)
                     .toList();
             List<Long> frozen = venue.frozen().stream().filter(caller::covers).toList();
+            // What other firms pay is the venue's secret.
+            Key key = venue.key(sender.keyId());
+            AccountTerms terms = key != null && key.isVenues() ? venue.terms() : AccountTerms.EMPTY;
             outbox.reply(
                     caller,
-                    new Reply.Configured(call.callId(), venue.withKeys(keys).withFrozen(frozen)));
+                    new Reply.Configured(
+                            call.callId(),
+                            venue.withKeys(keys).withFrozen(frozen).withTerms(terms)));
         }
     }
 
@@ -186,6 +195,9 @@ public final class OperatorActions {
         boolean adds = !key.isVenues()
                 || operation instanceof IssueKey
                 || operation instanceof ListAsset
+                || operation instanceof RelistPair
+                || operation instanceof SetFeeClass
+                || operation instanceof SetAccounts
                 || operation instanceof ListPair;
         requireRoom(next, venue, adds);
 
@@ -231,7 +243,9 @@ public final class OperatorActions {
     private static boolean isShut(Listing listing) {
         return listing.isHalted()
                 && listing.pairs().stream()
-                        .allMatch(pair -> pair.state() == PairState.HALTED || pair.state() == PairState.CANCEL_ONLY);
+                        .allMatch(pair -> pair.state() == PairState.HALTED
+                                || pair.state() == PairState.CANCEL_ONLY
+                                || pair.state().hasEnded());
     }
 
     private void requireFirmMay(Key key, SetFrozen set) {

@@ -82,6 +82,7 @@ public final class TapeCalls {
         long before = tapes.length(tape);
         Reply reply = switch (call) {
             case TapeCall.Open open -> open(caller, tape, open);
+            case TapeCall.Locate locate -> locate(keyTag, locate);
             case TapeCall.Read read -> read(tape, read);
             case TapeCall.Append append -> append(tape, append);
         };
@@ -132,7 +133,29 @@ public final class TapeCalls {
                 roomOf(keyTag, tape),
                 budget.windowBytes(bytesByKey.get(keyTag), tapes.bytes()),
                 context.micros(),
-                tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
+                tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()),
+                partitionsOf(keyTag, call.name()));
+    }
+
+    private Reply locate(long keyTag, TapeCall.Locate call) {
+        if (call.pass() != pass || call.partition() >= firstPartitions()) {
+            return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
+        }
+        if (!state.rules.locateTapes()) {
+            return new Reply.Failed(call.callId(), Reason.NOT_ACTIVE);
+        }
+        if ((partitionsOf(keyTag, call.name()) >>> call.partition() & 1) == 0) {
+            recorder.locateTape(keyTag, call.name(), call.partition());
+        }
+        return new TapeReply.Located(call.callId());
+    }
+
+    private long partitionsOf(long keyTag, long name) {
+        return state.venue() == null ? 0 : state.tapeDirectory.partitionsOf(keyTag, name, firstPartitions());
+    }
+
+    private int firstPartitions() {
+        return state.venue() == null ? 0 : state.listing().firstPartitions();
     }
 
     /** Its length, and half of what the key could add, which its other tapes may need too. */

@@ -58,14 +58,14 @@ public final class ResendCutoffs {
 
     public void noteSequence(long session, long sequence, long date) {
         if (!hasPassed(session, sequence)) {
-            int row = sessions.findOrInsert(session, 0);
+            int row = rowOf(sessions, session, 0, date);
             sessions.set(row, SEQUENCE, sequence);
             sessions.set(row, DATE, date);
         }
     }
 
     public void noteMassCancel(long session, long account, int pair, long micros, long date) {
-        int row = massCancels.findOrInsert(account, pair);
+        int row = rowOf(massCancels, account, pair, date);
         if (massCancels.get(row, SESSION) != session) {
             massCancels.set(row, OTHERS_MICROS, massCancels.get(row, MICROS));
             massCancels.set(row, SESSION, session);
@@ -87,6 +87,16 @@ public final class ResendCutoffs {
             if (table.inUse(row) && table.get(row, DATE) < date - KEPT_SECONDS) {
                 table.remove(row);
             }
+        }
+        return row;
+    }
+
+    /** Each new row pays for looking at two old ones, so the tables cannot outgrow what is in date. */
+    private int rowOf(RecordTable table, long keyA, long keyB, long date) {
+        int row = table.find(keyA, keyB);
+        if (row == NONE) {
+            forgetOld(2, date);
+            row = table.insert(keyA, keyB);
         }
         return row;
     }

@@ -16,10 +16,18 @@ public final class ValueLimits {
     /** By account, and by asset and shard: how many settings that shard has yet to answer. */
     private final RecordTable inFlight;
 
+    /** By account and asset, the tag of the key whose share a limit takes. */
+    private final RecordTable owners;
+
+    /** By key, how many those are. */
+    private final RecordTable counts;
+
     public ValueLimits(Memory memory, Lanes lanes) {
         this.lanes = lanes;
         sums = new FillLimits(memory);
         inFlight = memory.newTable(1);
+        owners = memory.newTable(1);
+        counts = memory.newTable(1);
     }
 
     public void onSent(ValueLimit limit, int shards) {
@@ -27,11 +35,33 @@ public final class ValueLimits {
             sums.trip(limit.account(), limit.asset());
         } else {
             sums.set(limit.account(), limit.asset(), limit.units(), limit.windowMillis());
+            if (limit.units() == 0) {
+                discharge(owners.find(limit.account(), limit.asset()));
+            }
         }
         for (int shard = 0; shard < shards; shard++) {
             lanes.send(shard);
             if (!limit.trips()) {
                 inFlight.add(inFlight.findOrInsert(limit.account(), key(limit.asset(), shard)), 0, 1);
+            }
+        }
+    }
+
+    public long countOf(long keyTag) {
+        return counts.get(counts.find(keyTag, 0), 0);
+    }
+
+    public void charge(long account, int asset, long keyTag) {
+        owners.set(owners.insert(account, asset), 0, keyTag);
+        counts.add(counts.findOrInsert(keyTag, 0), 0, 1);
+    }
+
+    private void discharge(int owner) {
+        if (owner != NONE) {
+            int key = counts.find(owners.get(owner, 0), 0);
+            owners.remove(owner);
+            if (counts.add(key, 0, -1) == 0) {
+                counts.remove(key);
             }
         }
     }

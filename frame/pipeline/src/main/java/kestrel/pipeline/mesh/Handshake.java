@@ -16,7 +16,7 @@ import kestrel.protocol.UnknownFormatException;
 /** Each end of a new link proves that it knows the cluster's secret, without showing it, and names the versions that it speaks. */
 final class Handshake {
     /** Of the handshake itself. Raising it makes an upgrade a full stop, so a new message needs a {@link VersionRange} instead. */
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     private static final int SIGNATURE_BYTES = 32;
 

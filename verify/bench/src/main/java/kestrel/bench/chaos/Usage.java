@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** What a running process holds. Only Linux tells of memory and open files; elsewhere they are zero. */
+/**
+ * What a running process holds. Sizes are rounded up, so that zero means nothing. Only Linux tells of memory and open
+ * files; elsewhere they are zero.
+ */
 enum Usage {
     MEMORY_MIB,
     OPEN_FILES,
@@ -14,12 +17,13 @@ enum Usage {
     long of(Stage stage, String process) {
         long pid = stage.target.processes().pid(process).orElse(-1);
         return switch (this) {
-            case MEMORY_MIB -> kibibytes(pid, "VmRSS:") >> 10;
+            case MEMORY_MIB -> Math.ceilDiv(kibibytes(pid, "VmRSS:"), 1 << 10);
             case OPEN_FILES -> {
                 String[] open = new File("/proc/" + pid + "/fd").list();
                 yield open == null ? 0 : open.length;
             }
-            case DISK_MIB -> FileEdits.bytesUnder(stage.dataDir(process).toFile()) >> 20;
+            case DISK_MIB ->
+                Math.ceilDiv(FileEdits.bytesUnder(stage.dataDir(process).toFile()), 1 << 20);
         };
     }
 

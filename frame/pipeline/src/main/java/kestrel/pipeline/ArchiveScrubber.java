@@ -353,7 +353,7 @@ final class ArchiveScrubber {
         ArchivePolicy policy = policies.get();
         Cursor origin = store.origin();
         if (policy == null || origin == null) {
-            done.accept("its start is not known yet");
+            done.accept(Damage.NOT_READY);
             return;
         }
         ArchivePolicy owed = policy.owed();

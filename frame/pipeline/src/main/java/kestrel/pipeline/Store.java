@@ -578,7 +578,7 @@ public final class Store<M extends StateMachine> {
         if (archiver == null) {
             done.accept("");
         } else if (log == null) {
-            done.accept("its log is not open");
+            done.accept(Damage.NOT_READY);
         } else {
             archiver.verify(log, done);
         }

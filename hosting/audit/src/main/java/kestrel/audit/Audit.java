@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a running cluster's logs, snapshots and ledger against each other and the promises. It only reads. */
 public final class Audit {
-    private static final int ATTEMPTS = 4;
+    static final int ATTEMPTS = 4;
     /** Later attempts replay less, so that they are surer to finish. */
     private static final int THOROUGH_ATTEMPTS = 2;
 
@@ -200,7 +200,7 @@ public final class Audit {
     }
 
     private Survey.Copy verify(Survey.Copy copy) {
-        Damage damage = cut.evidence().verify(copy);
+        Damage damage = damageOf(copy);
         verified.add(copy.name());
         if (!damage.files().isEmpty()) {
             findings.add(copy.name() + ": " + damage.files());
@@ -210,6 +210,16 @@ public final class Audit {
             findings.skip("the archive of " + copy.name() + ": " + damage.archive());
         }
         return copy;
+    }
+
+    /** Damage to its files ends the wait, since a copy that has dropped a damaged snapshot would not tell of it again. */
+    private Damage damageOf(Survey.Copy copy) {
+        Patience patience = new Patience(Patience.RECOVERY);
+        Damage damage;
+        do {
+            damage = cut.evidence().verify(copy);
+        } while (damage.equals(new Damage("", Damage.NOT_READY)) && patience.waitMore(damage));
+        return damage;
     }
 
     private <M extends DerivedMachine> CompletableFuture<Optional<M>> replay(
@@ -232,7 +242,7 @@ public final class Audit {
             findings.add(subject + ": " + e.getMessage());
         } catch (Unreadable e) {
             // They are asked now, since an outage may have begun after they were verified.
-            if (e.copies.stream().allMatch(copy -> cut.evidence().verify(copy).isFound())) {
+            if (e.copies.stream().allMatch(copy -> damageOf(copy).isFound())) {
                 findings.add(subject + ": " + e.getMessage());
             } else {
                 findings.skip(subject + ", since " + e.getMessage());

@@ -1,4 +1,5 @@
 package kestrel.audit;
+import kestrel.pipeline.health.Damage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +65,31 @@ class CurrentReadsTest {
 
             assertThat(cut.survey().missingCopies()).isEmpty();
         }
+    }
+
+    @Test
+    void anAuditWaitsForAMemberThatHasNoLeaderJustAsItIsAsked(@TempDir Path path) {
+        try (TestVenue venue = new TestVenue(path, Tuning.DEFAULT);
+                RemoteCluster cluster = new RemoteCluster(venue.folder.spec())) {
+            List<String> others = List.of("funds-0", "funds-2");
+            Doctored evidence = new Doctored(cluster).firstCheck("funds-1", check -> {
+                others.forEach(venue::stop);
+                TestVenue.await(() -> liveMembers(cluster) == 0);
+                Damage answer = check.get();
+                assertThat(answer.archive()).isEqualTo(Damage.NOT_READY);
+                others.forEach(venue::start);
+                TestVenue.await(() -> liveMembers(cluster) == 3);
+                return answer;
+            });
+
+            assertThat(Audit.run(evidence, Replay.Reach.NEWEST)).matches(AuditReport::passed);
+        }
+    }
+
+    private static long liveMembers(RemoteCluster cluster) {
+        return cluster.survey().copies("funds-0").stream()
+                .filter(copy -> copy.status().live())
+                .count();
     }
 
     @Test

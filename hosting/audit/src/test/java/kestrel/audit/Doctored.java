@@ -1,4 +1,5 @@
 package kestrel.audit;
+import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class Doctored implements Evidence {
     private final Map<Cursor, Cursor> realEnds = new ConcurrentHashMap<>();
 
     private Runnable whileVerifying = () -> {};
+    private final Map<String, Function<Supplier<Damage>, Damage>> firstChecks = new ConcurrentHashMap<>();
     private String unreached = "";
     private int unreachedSurveys;
 
@@ -62,6 +64,12 @@ final class Doctored implements Evidence {
         return log(ServiceNames.SETTLEMENT, copies -> copies.size() > 1, _ -> meanwhile.run());
     }
 
+    /** Leaves it to {@code around} to make a process's first check of its files. */
+    Doctored firstCheck(String process, Function<Supplier<Damage>, Damage> around) {
+        firstChecks.put(process, around);
+        return this;
+    }
+
     Doctored snapshots(BiConsumer<Survey.Copy, StateMachine> fault) {
         snapshotFault = fault;
         return this;
@@ -87,7 +95,8 @@ final class Doctored implements Evidence {
         if (copy.process().equals("settlement-0")) {
             whileVerifying.run();
         }
-        return real.verify(copy);
+        var around = firstChecks.remove(copy.process());
+        return around == null ? real.verify(copy) : around.apply(() -> real.verify(copy));
     }
 
     @Override

@@ -5,6 +5,9 @@ public record Damage(String files, String archive) {
     /** Of a copy or an archive that does not answer, or whose storage is not mounted. It says nothing of the files. */
     public static final String UNREACHABLE = "it cannot be reached";
 
+    /** Of a copy that cannot judge its archive just now, as while it loads its state or has no leader. It is worth asking again. */
+    public static final String NOT_READY = "its copy is not ready to check it";
+
     private static final String GAP = "it cannot be read at position ";
 
     /** Of an archive that answers, and lacks the entries at a position or has them damaged. */

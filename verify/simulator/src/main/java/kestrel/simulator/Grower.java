@@ -30,6 +30,7 @@ final class Grower {
     private final List<AddPartition> wanted = new ArrayList<>();
     private final List<ProcessSpec> orderMembers;
     private boolean stormy = true;
+    private Duration absence = Duration.ZERO;
 
     /** It draws from a stream of its own. Call it before anything else looks at the cluster's machines. */
     Grower(long seed, World world, Cluster cluster, Treasurer treasurer, boolean ordered) {
@@ -46,6 +47,11 @@ final class Grower {
                     added,
                     members.stream().map(ProcessSpec::enrolment).toList()));
         }
+    }
+
+    /** One member of the first new partition stops for this long, just as that is asked for. */
+    void keepMemberAway(Duration time) {
+        absence = time;
     }
 
     void start() {
@@ -83,6 +89,13 @@ final class Grower {
     /** Leaves the future's own stack before going on, since a future would swallow a {@link Failure}. */
     private void operate(Operation operation) {
         world.note("operator", "* " + operation.describe(cluster.blueprint.listing()));
+        if (operation instanceof AddPartition add && stormy && absence.isPositive()) {
+            String member = add.members().getLast().name();
+            cluster.machines.stream()
+                    .filter(machine -> machine.process.name().equals(member))
+                    .forEach(machine -> machine.stop(false, absence));
+            absence = Duration.ZERO;
+        }
         var _ = treasurer
                 .ask(client -> client.operate(operation))
                 .whenComplete((_, failure) -> world.after(0, () -> {

@@ -1,4 +1,5 @@
 package kestrel.simulator;
+import java.util.Objects;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,6 +187,14 @@ public final class Run {
     /** The seed's story, in which funds partitions are added and shards are isolated. */
     static Result withGrowth(long seed, @Nullable Trace trace) {
         return ofPlot(seed, Plot.GROWTH, trace);
+    }
+
+    /** The same, with a new member that stays away for longer than the leader waits. */
+    static Result withAbsentNewMember(long seed) {
+        Run run = new Run(seed, 0, Controls.draw(seed), Plot.GROWTH, null);
+        Objects.requireNonNull(run.grower)
+                .keepMemberAway(run.scenario.time(Setting.REPLACE_TWIN_MS).plusSeconds(2));
+        return run.play();
     }
 
     /** The seed's cluster and traffic, with a drill in place of the storm. An odd seed gives each host its own archive. */

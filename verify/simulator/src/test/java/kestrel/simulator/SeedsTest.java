@@ -1,4 +1,6 @@
 package kestrel.simulator;
+import java.util.function.LongFunction;
+import kestrel.platform.RarePath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,17 +16,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeedsTest {
     private static final int RUNS = 250;
 
+    /** Over half of them reach their path. */
+    private static final int STAGED_RUNS = 24;
+
     @Test
-    void aBatchPassesAndReachesEveryRarePath() {
+    void aBatchPassesAndReachesEveryRarePathThatIsNotStaged() {
         Batch batch =
                 Batch.run(1_000_000, RUNS, 0, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
         assertThat(batch.failures()).isEmpty();
-        assertThat(batch.missedPaths()).isEmpty();
+        // Each of these comes in one run of about 140, so the next two tests stage them.
+        assertThat(batch.missedPaths()).isSubsetOf(RarePath.HOLE_REGENERATED, RarePath.SPLIT_CALLED_OFF);
         assertThat(batch.struck()).containsExactly(Fault.values());
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(RUNS * 8 / 10);
         assertThat(batch.count(Result.Ending.PARTLY_CHECKED)).isLessThan(RUNS / 25);
         // A rule that turned most of the traffic down would pass every other check.
         assertThat(batch.fills()).isGreaterThan(RUNS * 160L);
+    }
+
+    @Test
+    void aSplitIsCalledOffInAStormWhileANewMemberStaysAway() {
+        assertPassAndReach(RarePath.SPLIT_CALLED_OFF, Run::withAbsentNewMember);
+    }
+
+    @Test
+    void twinsWithTheSameDamageRegenerateTheHole() {
+        assertPassAndReach(RarePath.HOLE_REGENERATED, seed -> Run.ofDrill(seed, Drill.SAME_DAMAGE, null));
+    }
+
+    private static void assertPassAndReach(RarePath path, LongFunction<Result> story) {
+        Batch batch = Batch.run(1_000_000, STAGED_RUNS, story, Math.min(4, Batch.threadsFor(0)), false, _ -> {});
+        assertThat(batch.failures()).isEmpty();
+        assertThat(batch.missedPaths()).doesNotContain(path);
     }
 
     /**

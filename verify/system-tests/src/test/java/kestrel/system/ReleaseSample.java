@@ -51,6 +51,9 @@ class ReleaseSample {
     /** Holds the custodian's key. Samples from before 0.3.0 have none, and no collar. */
     static final String BANK = "bank";
 
+    /** Starts the names of the pairs whose orders are all levels of ladders. */
+    static final String QUOTED = "QUOTED";
+
     /** More than one entry of a shard's log holds. */
     private static final int SWEPT_ORDERS = 4500;
 
@@ -116,6 +119,7 @@ class ReleaseSample {
             ClusterFolder folder = ClusterFolder.open(cluster);
             useEveryRecord(1);
             useCustodyAndCollars(folder);
+            run("backup");
             trade();
             useEveryRecord(2);
             LocalProcesses processes = new LocalProcesses(folder);
@@ -226,11 +230,40 @@ class ReleaseSample {
         run("reverse --pair=SPOT%d --trade=1".formatted(round));
         run("pair state SPOT%d cancel-only".formatted(round));
         run("account freeze " + (25 + round));
+        useQuotesAndAuctions(round);
         Path withdrawals =
                 Files.writeString(work.resolve("withdrawals.csv"), "account,asset,amount\n30,USD,1\n30,BTC,5000\n");
         assertThat(invoke("withdraw --batch=out" + round + " --file=" + withdrawals)
                         .out())
                 .contains("1 of 2");
+    }
+
+    /** Leaves a ladder with a used limit by value, one that was pulled, a breaker's past pause, an uncross and an auction. */
+    private void useQuotesAndAuctions(int round) throws IOException {
+        String terms = round + " --base=ETH --quote=USD --tick-size=1 --lot-size=0.1";
+        run("pair add " + QUOTED + terms);
+        run("pair add PAUSED" + terms);
+        run("pair protect PAUSED" + round + " --breaker-bps=500 --breaker-window-ms=60000 --breaker-pause-ms=1000");
+        run("pair add OPENED" + terms + " --state=auction --reference-price=100");
+        run("pair add CALLED" + terms + " --state=auction --reference-price=100");
+        run("key issue risk%d --access=risk --accounts=1-5".formatted(round));
+        send(",bids,asks,window_ms,value", """
+                0,25,protect,#11,QUOTED#,,,,,,,,,1000,5000
+                0,25,quote,#12,QUOTED#,,,,,,,99:2 98:3,101:2 103:3,,
+                0,24,protect,#13,QUOTED#,,,,,1,,,,1000,
+                0,24,quote,#14,QUOTED#,,,,,,,97:2,102:2 104:3,,
+                0,29,new,#15,QUOTED#,buy,limit,ioc,102,3.5,,,,,
+                0,28,new,#16,PAUSED#,sell,limit,gtc,100,1,,,,,
+                0,28,new,#17,PAUSED#,sell,limit,gtc,120,1,,,,,
+                0,29,new,#18,PAUSED#,buy,limit,gtc,100,1,,,,,
+                0,29,new,#19,PAUSED#,buy,limit,gtc,120,1,,,,,
+                0,28,new,#20,OPENED#,sell,limit,gtc,99,2,,,,,
+                0,29,new,#21,OPENED#,buy,limit,gtc,101,1,,,,,
+                0,28,new,#22,CALLED#,sell,limit,gtc,99,2,,,,,
+                0,29,new,#23,CALLED#,buy,limit,gtc,101,1,,,,,
+                """.replace("#", String.valueOf(round)));
+        run("pair state OPENED%d open".formatted(round));
+        TestCluster.await(() -> run("trades").lines().filter(row -> row.contains("PAUSED" + round)).count() == 2);
     }
 
     private void leaveSessions(ClusterFolder folder) throws IOException {
@@ -245,7 +278,11 @@ class ReleaseSample {
     }
 
     private void send(String rows) throws IOException {
-        String header = OrderFile.COLUMNS + ",max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms\n";
+        send(",max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms", rows);
+    }
+
+    private void send(String moreColumns, String rows) throws IOException {
+        String header = OrderFile.COLUMNS + moreColumns + "\n";
         Path orders = Files.writeString(work.resolve("orders.csv"), header + rows);
         run("send --file=" + orders);
         Files.delete(orders);

@@ -1,4 +1,5 @@
 package kestrel.system;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,8 +126,29 @@ class ReleasedFoldersTest {
         String events = shardLogs(restored);
         for (String order : expected("orders").stream().skip(1).toList()) {
             String[] columns = order.split(",", -1);
-            String cancelled = "done account=" + columns[0] + " id=" + columns[1] + " cancelled";
-            assertThat(events.contains(cancelled)).as(cancelled).isTrue();
+            String cancelled = columns[2].startsWith(ReleaseSample.QUOTED)
+                    ? "account=%s .* ended=[^]]*#%s %s \\d+@%s cancelled".formatted(columns[0], columns[1], columns[3], columns[4])
+                    : "done account=%s id=%s cancelled".formatted(columns[0], columns[1]);
+            assertThat(Pattern.compile(cancelled).matcher(events).find()).as(cancelled).isTrue();
+        }
+    }
+
+    /** The archive's backup is from before nearly all trades, so they come from the archived log. */
+    @ParameterizedTest
+    @ValueSource(strings = "0.6.0-SNAPSHOT.zip")
+    void anArchiveRestores(String release) throws IOException {
+        unpack(ReleaseSample.FOLDER.resolve(release));
+        Path restored = work.resolve("restored");
+        succeed("restore --from=" + work.resolve("cluster/archive"), restored);
+        takeFreePorts(restored);
+        try {
+            succeed("up", restored);
+            assertListings(List.of("trades"), restored);
+            TestCluster.awaitSettled(restored);
+            assertRows("balances", unlocked(expected("balances")), restored);
+            succeed("audit", restored);
+        } finally {
+            succeed("down", restored);
         }
     }
 

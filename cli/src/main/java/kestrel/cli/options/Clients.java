@@ -13,6 +13,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
+import kestrel.cluster.Ports;
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.protocol.client.Accounts;
@@ -51,7 +52,7 @@ public final class Clients {
     }
 
     public static History history(ClusterFolder folder) {
-        if (new LocalProcesses(folder).isAllDown()) {
+        if (isDown(folder)) {
             // It may be about to start, and if not, this says so soon.
             run(folder, folder.operator(), _ -> {});
         }
@@ -66,7 +67,22 @@ public final class Clients {
                 refuseStandby(folder);
             }
         }
-        return connect(folder, key, new LocalProcesses(folder).isAllDown() ? DOWN_TIMEOUT : CONNECT_TIMEOUT);
+        if (isDown(folder)) {
+            try {
+                return connect(folder, key, DOWN_TIMEOUT);
+            } catch (CommandException e) {
+                if (isDown(folder)) {
+                    throw e;
+                }
+            }
+        }
+        return connect(folder, key, CONNECT_TIMEOUT);
+    }
+
+    /** The locks show only what runs from this very folder, and not from a copy of it. */
+    private static boolean isDown(ClusterFolder folder) {
+        return new LocalProcesses(folder).isAllDown()
+                && folder.gateways().stream().noneMatch(Ports::isListening);
     }
 
     private static void refuseStandby(ClusterFolder folder) {

@@ -1,5 +1,4 @@
 package kestrel.audit;
-import kestrel.pipeline.health.Damage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.history.Page;
 import kestrel.history.Search;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.client.Accounts;

@@ -1,5 +1,4 @@
 package kestrel.audit;
-import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import kestrel.log.Cursor;
 import kestrel.log.Restored;
 import kestrel.pipeline.health.Damage;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.matching.MatchingMachine;
@@ -204,8 +205,9 @@ class PlantedFaultTest {
 
     @Test
     void fundsShowsAsSettledWhatItHasNotTakenFromTheLedger() {
-        Cut cut = Cut.settled(cluster);
-        Reconciliation.States sound = states(cut);
+        Replayed end = replay(UnaryOperator.identity());
+        Cut cut = end.cut;
+        Reconciliation.States sound = end.states;
         List<FundsReplay> rewound = sound.funds().stream()
                 .map(funds -> {
                     List<Cursor> withoutLedger = funds.feedback().toList().subList(0, SHARDS);
@@ -226,8 +228,8 @@ class PlantedFaultTest {
         try (Entries ledger = end.read(SETTLEMENT, Cursor.START)) {
             for (int entry = 0; ledger.next(); entry++) {
                 if (entry % 7 == 6 && cuts++ < 6) {
-                    Cut cut = new Cut(cluster, end.survey(), ledger.stamp());
-                    assertThat(violations(cut, states(cut))).isEmpty();
+                    Replayed earlier = replay(now -> new Cut(cluster, now.survey(), ledger.stamp()));
+                    assertThat(violations(earlier.cut, earlier.states)).isEmpty();
                 }
             }
         }
@@ -467,10 +469,26 @@ class PlantedFaultTest {
     }
 
     private List<String> reconcile(Consumer<Reconciliation.States> fault) {
-        Cut cut = Cut.settled(cluster);
-        Reconciliation.States states = states(cut);
-        fault.accept(states);
-        return violations(cut, states);
+        Replayed end = replay(UnaryOperator.identity());
+        fault.accept(end.states);
+        return violations(end.cut, end.states);
+    }
+
+    private record Replayed(Cut cut, Reconciliation.States states) {}
+
+    /** An election's entry brings new snapshots, and a replay that loses its own starts again, as the audit's does. */
+    private Replayed replay(UnaryOperator<Cut> choose) {
+        for (int attempt = 1; ; attempt++) {
+            Cut cut = choose.apply(Cut.settled(cluster));
+            try {
+                return new Replayed(cut, states(cut));
+            } catch (Overtaken e) {
+                if (attempt == Audit.ATTEMPTS) {
+                    throw e;
+                }
+                TestVenue.awaitRest(cluster);
+            }
+        }
     }
 
     private static List<String> violations(Cut cut, Reconciliation.States states) {

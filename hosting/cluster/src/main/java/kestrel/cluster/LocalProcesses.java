@@ -131,7 +131,7 @@ public final class LocalProcesses {
     }
 
     /** Nothing can be started afterwards, whatever other threads are in the middle of. */
-    synchronized void killAllForGood() {
+    public synchronized void killAllForGood() {
         ended = true;
         // Not by the cluster file, to which others may have added processes, or a later version.
         NodeCommandLines.of(folder.path()).forEach(ProcessHandle::destroyForcibly);

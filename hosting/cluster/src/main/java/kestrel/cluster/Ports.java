@@ -26,6 +26,15 @@ public final class Ports {
         }
     }
 
+    /** Whether a process of this machine accepts connections there. It does not bind, which could keep one from starting. */
+    public static boolean isListening(Address address) {
+        try (SocketChannel _ = SocketChannel.open(new InetSocketAddress(address.host(), address.port()))) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     private static boolean isTaken(Address address) {
         try (SocketChannel socket = SocketChannel.open()) {
             // It does not listen, so no peer takes it for the process.

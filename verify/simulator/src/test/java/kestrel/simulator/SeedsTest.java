@@ -1,11 +1,11 @@
 package kestrel.simulator;
-import java.util.function.LongFunction;
-import kestrel.platform.RarePath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import kestrel.platform.RarePath;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -49,6 +49,7 @@ import kestrel.protocol.market.Reversal;
 import kestrel.protocol.market.Update;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
+import kestrel.system.FailureNotes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -311,7 +312,7 @@ class MarketDataTest {
     }
 
     private void start(String name) {
-        EventLoop.Options options = EventLoop.Options.defaults().withNotes(_ -> {});
+        EventLoop.Options options = FailureNotes.keptFor(folder, name);
         nodes.put(name, LoopThread.start(name, options, loop -> folder.newNode(name, loop)));
     }
 

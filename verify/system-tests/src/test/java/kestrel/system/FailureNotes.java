@@ -1,16 +1,19 @@
 package kestrel.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ScratchCluster;
+import kestrel.runtime.EventLoop;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -55,10 +58,38 @@ public final class FailureNotes
         handleTestExecutionException(context, failure);
     }
 
+    @Override
+    public void handleAfterEachMethodExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        handleTestExecutionException(context, failure);
+    }
+
+    @Override
+    public void handleBeforeAllMethodExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        handleTestExecutionException(context, failure);
+    }
+
+    @Override
+    public void handleAfterAllMethodExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        handleTestExecutionException(context, failure);
+    }
+
+    /** For a process that is a thread of this JVM: its notes go where a real one's would. */
+    public static EventLoop.Options keptFor(ClusterFolder folder, String process) {
+        Path file = folder.outputFile(process);
+        return EventLoop.Options.defaults().withNotes(note -> {
+            try {
+                Files.createDirectories(file.getParent());
+                Files.writeString(file, Instant.now() + " " + note + "\n", CREATE, APPEND);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     /** Deletes what is left of the scratch clusters that have ended. */
     @Override
     public void afterEach(ExtensionContext context) {
-        children(ROOT)
+        LiveFolders.children(ROOT)
                 .filter(path -> ClusterFolder.exists(path) && Files.notExists(path.resolve("data")))
                 .filter(path -> path.getFileName().toString().startsWith("kestrel-"))
                 .forEach(ClusterFolder::deleteTree);
@@ -87,17 +118,11 @@ public final class FailureNotes
         return failure;
     }
 
-    /** Not {@link Files#walk}, which fails when a running process deletes a file. */
     private static Stream<Path> outputs(Path folder, int depth) {
         if (folder.endsWith("run")) {
-            return children(folder).filter(file -> file.toString().endsWith(".out"));
+            return LiveFolders.children(folder).filter(file -> file.toString().endsWith(".out"));
         }
-        return depth == 0 ? Stream.of() : children(folder).flatMap(child -> outputs(child, depth - 1));
-    }
-
-    private static Stream<Path> children(Path folder) {
-        File[] files = folder.toFile().listFiles();
-        return files == null ? Stream.of() : Stream.of(files).map(File::toPath).sorted();
+        return depth == 0 ? Stream.of() : LiveFolders.children(folder).flatMap(child -> outputs(child, depth - 1));
     }
 
     private static Path makeRoot() {

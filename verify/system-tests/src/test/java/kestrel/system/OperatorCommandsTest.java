@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchService;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.input.OrderFile;
@@ -33,7 +33,6 @@ import kestrel.protocol.Key;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Remark;
 import kestrel.protocol.operate.SetFrozen;
-import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,8 +62,7 @@ class OperatorCommandsTest {
                 .with(Setting.FAILURE_TIMEOUT_MS, 2_000);
         folder = ClusterFolder.create(path.resolve("cluster"), plan, ListingFiles.read(null, null, 2, 2));
         for (String name : folder.names()) {
-            nodes.add(LoopThread.start(
-                    name, EventLoop.Options.defaults().withNotes(_ -> {}), loop -> folder.newNode(name, loop)));
+            nodes.add(LoopThread.start(name, FailureNotes.keptFor(folder, name), loop -> folder.newNode(name, loop)));
         }
         Clients.run(folder, folder.operator(), _ -> {});
     }
@@ -174,7 +172,11 @@ class OperatorCommandsTest {
                 .contains("id=desk")
                 .doesNotContain(desk.secret(), Key.hash(desk.secret()));
         for (Path stored : files(folder.path().resolve("data"), ".segment")) {
-            assertThat(Files.readString(stored, StandardCharsets.ISO_8859_1)).doesNotContain(desk.secret());
+            assertThat(readUnlessGone(stored)).doesNotContain(desk.secret());
+        }
+        // What was trimmed meanwhile is here.
+        for (Path stored : files(folder.archiveDir(), ".segment")) {
+            assertThat(readUnlessGone(stored)).doesNotContain(desk.secret());
         }
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
         assertThat(fail("balances --key=" + file)).contains("open to other users");
@@ -278,7 +280,7 @@ class OperatorCommandsTest {
                 .contains("not one of Kestrel's files");
     }
 
-    private String inspect(String dataPath, String suffix) throws IOException {
+    private String inspect(String dataPath, String suffix) {
         StringBuilder text = new StringBuilder();
         for (Path file : files(folder.path().resolve("data").resolve(dataPath), suffix)) {
             text.append(Invocation.of("inspect", file.toString()).out());
@@ -286,11 +288,17 @@ class OperatorCommandsTest {
         return text.toString();
     }
 
-    private static List<Path> files(Path under, String suffix) throws IOException {
-        try (Stream<Path> tree = Files.exists(under) ? Files.walk(under) : Stream.empty()) {
-            return tree.filter(path -> path.toString().endsWith(suffix))
-                    .sorted()
-                    .toList();
+    private static List<Path> files(Path under, String suffix) {
+        return LiveFolders.tree(under)
+                .filter(path -> path.toString().endsWith(suffix))
+                .toList();
+    }
+
+    private static String readUnlessGone(Path file) throws IOException {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (NoSuchFileException _) {
+            return "";
         }
     }
 

@@ -263,7 +263,11 @@ class ReleaseSample {
                 0,29,new,#23,CALLED#,buy,limit,gtc,101,1,,,,,
                 """.replace("#", String.valueOf(round)));
         run("pair state OPENED%d open".formatted(round));
-        TestCluster.await(() -> run("trades").lines().filter(row -> row.contains("PAUSED" + round)).count() == 2);
+        TestCluster.await(() -> run("trades")
+                        .lines()
+                        .filter(row -> row.contains("PAUSED" + round))
+                        .count()
+                == 2);
     }
 
     private void leaveSessions(ClusterFolder folder) throws IOException {

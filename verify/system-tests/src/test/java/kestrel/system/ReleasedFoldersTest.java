@@ -1,5 +1,4 @@
 package kestrel.system;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What any release has stored, as {@link ReleaseSample} wrote it, opens whole and trades on. */
 @Timeout(600)
@@ -127,9 +127,12 @@ class ReleasedFoldersTest {
         for (String order : expected("orders").stream().skip(1).toList()) {
             String[] columns = order.split(",", -1);
             String cancelled = columns[2].startsWith(ReleaseSample.QUOTED)
-                    ? "account=%s .* ended=[^]]*#%s %s \\d+@%s cancelled".formatted(columns[0], columns[1], columns[3], columns[4])
+                    ? "account=%s .* ended=[^]]*#%s %s \\d+@%s cancelled"
+                            .formatted(columns[0], columns[1], columns[3], columns[4])
                     : "done account=%s id=%s cancelled".formatted(columns[0], columns[1]);
-            assertThat(Pattern.compile(cancelled).matcher(events).find()).as(cancelled).isTrue();
+            assertThat(Pattern.compile(cancelled).matcher(events).find())
+                    .as(cancelled)
+                    .isTrue();
         }
     }
 

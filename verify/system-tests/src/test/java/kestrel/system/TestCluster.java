@@ -106,7 +106,8 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        handle.processes().kill(folder.names());
+        // Also those that a command added, or that are still starting and have no pid on file.
+        handle.processes().killAllForGood();
         handle.close();
     }
 }

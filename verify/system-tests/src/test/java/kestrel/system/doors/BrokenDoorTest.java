@@ -28,8 +28,8 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
-import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
+import kestrel.system.FailureNotes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,12 +68,11 @@ class BrokenDoorTest {
         Endpoints endpoints = folder.member("gateway-0").endpoints();
         Address fix = Objects.requireNonNull(endpoints.fix());
         List<Doors> doors = new CopyOnWriteArrayList<>();
-        try (LoopThread _ =
-                        LoopThread.start("gateway", EventLoop.Options.defaults().withNotes(_ -> {}), loop -> {
-                            Node node = folder.newNode("gateway-0", loop);
-                            doors.add(GatewayDoors.open(folder, "gateway-0", loop, node, _ -> {}));
-                            return node;
-                        });
+        try (LoopThread _ = LoopThread.start("gateway", FailureNotes.keptFor(folder, "gateway-0"), loop -> {
+                    Node node = folder.newNode("gateway-0", loop);
+                    doors.add(GatewayDoors.open(folder, "gateway-0", loop, node, _ -> {}));
+                    return node;
+                });
                 WebClient web = new WebClient(
                         URI.create(folder.url(Objects.requireNonNull(endpoints.http()))), "Bearer a:b", null);
                 Socket engine = new Socket(fix.host(), fix.port())) {

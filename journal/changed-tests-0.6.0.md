@@ -59,3 +59,19 @@ A third model reviewer, which wrote neither, compared both with 0.5.0.
 
 `FixReversalsTest` now requires an ended order's true totals where it took "unknown", and the two cases that went tested a search of the ledger that no longer exists. Their 2,500 trades are still reversed.
 Two cases had become looser: they no longer looked at the price (44), and one not at the quantity (38). Both do again, and at the average price.
+
+## Nine changes that had no review on record
+
+A model that wrote none of them read their changes to fault tests and checkers.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `af21c8ee` | A rejected quote may have been decided at any of its sendings | The checker was wrong. A quote and a `protect` that were sent once are judged exactly as before |
+| `b64b0d5c` | A pause may resume after a halt | Stricter: it must have the suspended pause's end, and come before it |
+| `e74a8afe` | `SweepsTest` sends twice as many takers | With reason: small takers may use both of a key's windows, whose sum is unchanged. Exactly ten must still wait |
+| `e87524c9` | An order rests before matching is stopped | As strict: it adds a check to the staging, and removes none |
+| `e4006fdf` | The reference shard pulls the taker's ladder first | As strict: it follows a stated rule, and bytes are still compared |
+| `b062a4cf` | Retries get `not_received` | They follow the rule that no retry acts. `WebTradingTest` had become weaker, and would have passed without its cancel. **Restored**: a retry with no cancel, and a first sending after its cancel |
+| `578961b6` | The load generator no longer reorders late rejects. `FixMemoryTest` has shorter names, and lost the case of a table that is gone | The first is stricter. The second was weaker, since a session that kept all of the shorter names stayed within 12 MiB. **Its budget is now 4 MiB**; the session's own reports need over 1 |
+| `c9149059` | The simulator reads logs through `Program` | As strict: the same comparisons, moved |
+| `80aae14e` | The case of waiting reads was deleted | It never showed its bug reliably. `DoorMemoryTest` holds the bound that replaced it, but nothing checks the collector's pauses |

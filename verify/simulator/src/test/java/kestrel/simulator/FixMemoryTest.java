@@ -13,10 +13,10 @@ class FixMemoryTest extends FixScene {
     private static final int BATCH = 500;
 
     FixMemoryTest() {
-        super(TUNING, 12 << 20);
+        super(TUNING, 4 << 20);
     }
 
-    /**  What is numbered before a first Logon is a copy if another session sent the same. */
+    /** What is numbered before a first Logon is a copy if another session sent the same. */
     @Tag("slow")
     @Test
     void aSessionTakesManyCopiesWithinASmallBudget() {

@@ -104,9 +104,12 @@ class WebTradingTest {
     }
 
     @Test
-    void aResentOrderNeverComesAfterItsCancel() {
+    void noOrderComesAfterItsCancelAndNoRetryActs() {
         web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
+        web.post("/v1/cancels", amend(6, 5, "")).is(200, "{'event':'accepted'}");
 
+        post(maker, 5, "sell", "10", "5", pair, "").is(422, "{'error':'overtaken'}");
+        post(maker, 3, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
         post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
         post(maker, 1, "sell", "10", "5", pair, "").is(422, "{'error':'not_received','repeated':true}");
         post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");

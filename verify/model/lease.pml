@@ -1,6 +1,5 @@
 /*
- * The lease that lets a standby site be promoted while the first site is only cut off. The product has no standby yet: this
- * is the design that it must follow. README.md lists the switches.
+ * The lease that lets a standby site be promoted while the first site is only cut off. README.md lists the switches.
  *
  * The first site needs two of three: itself, and either the standby or the witness, which is only storage. A promotion has both
  * of those refuse, and then waits the lease out. Any step may be put off for ever, which stands for every cut and pause.
@@ -53,6 +52,10 @@ bool standbyKnows = true;
 byte promotion = IDLE;
 byte waitLeft;
 
+/* A forced detach that fails before anything is logged. The operator promotes nothing while the command runs. */
+bool detaching;
+bool waived[MEMBERS];
+
 #ifdef EMPTY_WITNESS_GRANTS
 #define witnessGrants (witnessUnmounted || witness == NAMES_FIRST)
 #else
@@ -65,7 +68,7 @@ byte waitLeft;
 #elif defined(CHECK_BEFORE_SYNC)
 #define mayCount(m) checked[m]
 #else
-#define mayCount(m) (left[m] > 0)
+#define mayCount(m) (left[m] > 0 || waived[m])
 #endif
 
 #define isCommitted (counted[0] && counted[1])
@@ -100,8 +103,17 @@ inline takeGrant(m) {
     renewal[m] = NONE
 }
 
+inline takeWord(m) {
+    printf("step: %d takes the operator's word\n", m);
+#ifdef WORD_LASTS
+    waived[m] = true;
+#endif
+    left[m] = LEASE
+}
+
 inline restart(m) {
     printf("step: %d restarts\n", m);
+    waived[m] = false;
 #ifdef LEASE_OUTLIVES_RESTART
     left[m] = (left[m] > 0 -> LEASE : 0);
 #else
@@ -164,6 +176,7 @@ active [MEMBERS] proctype member() {
     STEP(renewal[_pid] == ASKED && witnessGrants, printf("step: the witness grants %d\n", _pid); renewal[_pid] = GRANTED)
     STEP(renewal[_pid] == ASKED && standbyGrants, printf("step: the standby grants %d\n", _pid); renewal[_pid] = GRANTED)
     STEP(renewal[_pid] == GRANTED, takeGrant(_pid))
+    STEP(detaching, takeWord(_pid))
 #ifdef CLOCK_STOPS
     STEP(true, loseTick(_pid))
 #else
@@ -184,7 +197,8 @@ active proctype others() {
     STEP(true, printf("step: the witness's storage comes or goes\n"); witnessUnmounted = !witnessUnmounted)
     STEP(true, restartStandby())
     STEP(!standbyKnows && witnessGrants, printf("step: the standby reads the witness\n"); standbyKnows = true)
-    STEP(promotion == IDLE, fenceOne(); promotion = HALF_FENCED)
+    STEP(promotion == IDLE, printf("step: a forced detach begins or fails\n"); detaching = !detaching)
+    STEP(promotion == IDLE && !detaching, fenceOne(); promotion = HALF_FENCED)
     STEP(promotion == HALF_FENCED, fenceOther(); promotion = WAITING; waitLeft = LEASE + MARGIN)
     STEP(promotion == WAITING && waitLeft == 0, promote())
     od

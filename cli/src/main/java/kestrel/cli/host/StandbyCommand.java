@@ -175,7 +175,7 @@ public final class StandbyCommand {
         /** Off, since two sites trade if the operator is wrong. It is for a standby and a witness that are both gone (journal/standby.md). */
         @Option(
                 names = "--force",
-                description = "Forget it without the witness. Only if it was not promoted, and never will be.")
+                description = "Forget it even if the witness is away. Only if it was not promoted, and never will be.")
         boolean force;
 
         @Override

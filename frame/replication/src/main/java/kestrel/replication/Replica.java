@@ -234,6 +234,10 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     public long replicate(long nowNanos) {
         boolean leased = lease.admits(latestVenue(), visible(), nowNanos);
         admitted = fence.admits(nowNanos) && leased;
+        if (!admitted && !hasJoined() && wasPromoted()) {
+            // It takes no part by this, but no longer takes itself for a standby's member.
+            var _ = tryToJoin();
+        }
         boolean ended = fence.hasEnded() || lease.hasEnded();
         if (ended) {
             consensus.close("its history is over");
@@ -448,6 +452,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     final boolean hasMoved() {
         Venue venue = leaders.venue();
         return lease.hasEnded() || (venue != null && venue.sites().stage() == Sites.Stage.HANDED_OVER);
+    }
+
+    private boolean wasPromoted() {
+        Venue venue = latestVenue();
+        return site.standby() != null && group.partition == 0 && venue != null && site.runs(venue);
     }
 
     /** Committed or not. */

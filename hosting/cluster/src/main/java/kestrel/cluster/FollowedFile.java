@@ -39,11 +39,12 @@ record FollowedFile(long pairing, String witness, String secret, String origin, 
     static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
         if (folder.file().site() == 0) {
-            return new SiteSpec(witnesses, null);
+            return new SiteSpec(witnesses, folder.file().history(), null);
         }
         FollowedFile file = read(folder);
         return new SiteSpec(
                 witnesses,
+                folder.file().history(),
                 new SiteSpec.Standby(
                         folder.file().site(),
                         file.pairing,

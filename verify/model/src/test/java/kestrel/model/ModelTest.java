@@ -75,7 +75,8 @@ class ModelTest {
                 "WITHOUT_WITNESS",
                 "FENCE_STANDBY_FIRST",
                 "RESTARTED_STANDBY_GRANTS",
-                "EMPTY_WITNESS_GRANTS"
+                "EMPTY_WITNESS_GRANTS",
+                "WORD_LASTS"
             })
     void eachRuleOfTheLeaseIsNeeded(String without) throws IOException, InterruptedException {
         check("lease " + without, COUNTEREXAMPLE);

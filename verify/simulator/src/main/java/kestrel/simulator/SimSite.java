@@ -39,6 +39,7 @@ final class SimSite {
     private final Inspector inspector;
     private final LogAgreement logs = new LogAgreement();
     private final Map<String, WitnessMount> mounts = new TreeMap<>();
+    private final List<WitnessMount> archiveMounts = new ArrayList<>();
     private final Map<String, SiteStatus> statuses = new TreeMap<>();
 
     /** A standby starts from the venue's first entry, and so catches up from the other site's archive. */
@@ -51,8 +52,10 @@ final class SimSite {
             Host host = world.host(name);
             WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
             mounts.put(name, mount);
-            var launch =
-                    new Program.Launch(spec, process.name(), host.disk(), archive, blueprint.tradesPerEntry(), false);
+            WitnessMount archiveMount = new WitnessMount(archive, archive);
+            archiveMounts.add(archiveMount);
+            var launch = new Program.Launch(
+                    spec, process.name(), host.disk(), archiveMount, blueprint.tradesPerEntry(), false);
             machines.add(new Machine(
                     world,
                     new ProcessSpec(
@@ -100,6 +103,10 @@ final class SimSite {
 
     void setWitness(WitnessMount.State state) {
         mounts.values().forEach(mount -> mount.state = state);
+    }
+
+    void loseArchive() {
+        archiveMounts.forEach(mount -> mount.state = WitnessMount.State.FAILING);
     }
 
     /** How many members said so when they were last asked. */

@@ -50,6 +50,13 @@ final class SiteStorm {
         cut(first.members(), standby.members());
     }
 
+    void splitMembers(SimSite site) {
+        List<Machine> members = site.members();
+        for (int i = 1; i < members.size(); i++) {
+            cut(members.subList(0, i), List.of(members.get(i)));
+        }
+    }
+
     void loseWitness(SimSite site) {
         WitnessMount.State state = Dice.pick(random, List.of(WitnessMount.State.FAILING, WitnessMount.State.UNMOUNTED));
         world.note("storm", "* the witness is " + state + " for " + site.members());

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -56,14 +57,14 @@ public final class TwoSites {
     private final long seed;
     private final World world;
     private final RandomGenerator random;
-    private final Duration lease;
-    private final Sites pair;
+    final Duration lease;
+    final Sites pair;
     private final Pair market;
-    private final SimSite first;
-    private final SimSite standby;
-    private final SiteStorm storm;
+    final SimSite first;
+    final SimSite standby;
+    final SiteStorm storm;
     /** It knows only the first site's gateways. */
-    private final SiteClient loyal;
+    final SiteClient loyal;
 
     private final SiteClient roaming;
     private long promotedAt = Long.MAX_VALUE;
@@ -92,7 +93,7 @@ public final class TwoSites {
         pair = Sites.FIRST.paired(PAIRING, "witness", lease.toMillis());
         market = blueprint.listing().pairs().getFirst();
         Disk witness = new SimDisk(world.newRandom());
-        first = new SimSite(world, blueprint, live, witness, mount -> new SiteSpec(_ -> mount, null));
+        first = new SimSite(world, blueprint, live, witness, mount -> new SiteSpec(_ -> mount, History.UNKNOWN, null));
         standby = new SimSite(
                 world,
                 blueprint,
@@ -100,6 +101,7 @@ public final class TwoSites {
                 witness,
                 mount -> new SiteSpec(
                         _ -> mount,
+                        History.UNKNOWN,
                         new SiteSpec.Standby(
                                 1, PAIRING, live, blueprint.venue().placement().twins(), () -> mount)));
         storm = new SiteStorm(world, first, standby, lease);
@@ -108,15 +110,27 @@ public final class TwoSites {
     }
 
     public static Result forSeed(long seed, Run.@Nullable Trace trace) {
-        return new TwoSites(seed, trace).play();
+        TwoSites sites = new TwoSites(seed, trace);
+        Story story = Dice.pick(
+                sites.random,
+                List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
+        sites.world.note("run", story + ", with a lease of " + sites.lease.toMillis() + " ms");
+        return sites.play(
+                switch (story) {
+                    case PLANNED -> TwoSites::handOver;
+                    case FORCED -> TwoSites::seize;
+                    case RIVALS -> TwoSites::detachAndSeize;
+                    case OUTAGES -> TwoSites::loseOneAtATime;
+                });
     }
 
-    private Result play() {
+    /** The story begins once the standby is attached and ready. */
+    static Result forStory(long seed, Consumer<TwoSites> story) {
+        return new TwoSites(seed, null).play(story);
+    }
+
+    private Result play(Consumer<TwoSites> story) {
         try {
-            Story story = Dice.pick(
-                    random,
-                    List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
-            world.note("run", story + ", with a lease of " + lease.toMillis() + " ms");
             insist(
                     first,
                     Kind.PAIR,
@@ -127,12 +141,7 @@ public final class TwoSites {
             var _ = answer(loyal::leaveUnwatchedOrders);
             long since = world.nanos();
             await("the standby to have those", () -> SiteClient.isAfter(loyal.deposits, since));
-            switch (story) {
-                case PLANNED -> handOver();
-                case FORCED -> seize();
-                case RIVALS -> detachAndSeize();
-                case OUTAGES -> loseOneAtATime();
-            }
+            story.accept(this);
             return result(Result.Ending.CHECKED, "");
         } catch (RuntimeException failure) {
             return result(Result.Ending.FAILED, Result.explain(failure));
@@ -145,7 +154,7 @@ public final class TwoSites {
         reckon(false);
     }
 
-    private void seize() {
+    void seize() {
         rage();
         storm.loseFirstSite();
         runFor(Dice.millis(random, 1, (double) lease.toMillis()));
@@ -276,17 +285,17 @@ public final class TwoSites {
                 .toList();
     }
 
-    private boolean isAt(Sites.Stage stage) {
+    boolean isAt(Sites.Stage stage) {
         return first.count(status ->
                         status.part() == SiteStatus.Part.LEADS && status.sites().stage() == stage)
                 > 0;
     }
 
-    private boolean isPromoted() {
+    boolean isPromoted() {
         return promotedAt != Long.MAX_VALUE;
     }
 
-    private void insist(SimSite site, Kind kind, BooleanSupplier isDone) {
+    void insist(SimSite site, Kind kind, BooleanSupplier isDone) {
         await(kind + " to be done", () -> {
             if (!isDone.getAsBoolean()) {
                 site.ask(new SiteRequest(kind, pair), _ -> {});
@@ -306,7 +315,7 @@ public final class TwoSites {
         return asked.join();
     }
 
-    private void await(String goal, BooleanSupplier isReached) {
+    void await(String goal, BooleanSupplier isReached) {
         long deadline = world.nanos() + PATIENCE.toNanos();
         do {
             if (world.nanos() > deadline) {
@@ -316,7 +325,7 @@ public final class TwoSites {
         } while (!isReached.getAsBoolean());
     }
 
-    private void runFor(Duration time) {
+    void runFor(Duration time) {
         for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
             world.runFor(GLANCE);
             if (!isPromoted() && standby.leads()) {

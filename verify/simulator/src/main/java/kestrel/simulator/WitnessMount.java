@@ -6,7 +6,7 @@ import java.util.List;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
-/** One machine's way to the witness, which can fail, or show the empty folder that lies under the mount. */
+/** One machine's way to the witness or the archive, which can fail, or show the empty folder that lies under the mount. */
 final class WitnessMount implements Disk {
     enum State {
         MOUNTED,
@@ -72,7 +72,7 @@ final class WitnessMount implements Disk {
         return switch (state) {
             case MOUNTED -> witness;
             case UNMOUNTED -> underneath;
-            case FAILING -> throw new UncheckedIOException(new IOException("the witness is out of reach"));
+            case FAILING -> throw new UncheckedIOException(new IOException("the storage is out of reach"));
         };
     }
 }

@@ -36,22 +36,23 @@ public final class SiteLease {
     private final SiteSpec site;
     private final LeaseClock clock;
     private final StandbyProgress standby;
+    private final SiteEnd end;
     private final long[] grantedAt = new long[ClusterSpec.MEMBERS];
 
     private Sites sites = Sites.FIRST;
     private @Nullable Witness witness;
+    private @Nullable Abandonment abandonment;
     private long renewedAt = NEVER;
     private long askAt;
     private long heldAt;
-    private long waived;
     private boolean held = true;
-    private boolean promoted;
 
     public SiteLease(Group group, SiteSpec site) {
         this.group = group;
         this.site = site;
         clock = new LeaseClock(group.host.platform());
         standby = new StandbyProgress(group.host.mesh());
+        end = new SiteEnd(group, site);
     }
 
     /**
@@ -60,15 +61,22 @@ public final class SiteLease {
      * @param venue the latest that it knows, committed or not
      */
     public boolean admits(@Nullable Venue venue, long commit, long nowNanos) {
-        follow(venue != null && site.runs(venue) ? venue.sites() : Sites.FIRST);
+        follow(venue != null && site.decided(venue) ? venue.sites() : Sites.FIRST);
+        if (hasEnded()) {
+            end.tellOthers(nowNanos);
+            return false;
+        }
+        if (abandonment != null) {
+            abandonment.retry(sites, nowNanos);
+        }
         if (witness == null) {
             return true;
         }
         standby.observe(commit, nowNanos);
         long now = clock.nanos();
         renew(witness, now, nowNanos);
-        boolean holds = !hasEnded() && (!sites.isBound() || now - renewedAt < sites.leaseNanos() || isWaived());
-        if (holds != held && !hasEnded()) {
+        boolean holds = !sites.isBound() || now - renewedAt < sites.leaseNanos();
+        if (holds != held) {
             group.note(holds ? "has its site's lease" : "has no lease for its site, and takes no part until it has");
         }
         held = holds;
@@ -83,7 +91,7 @@ public final class SiteLease {
 
     /** Whether the standby has been promoted or is about to be, or a restore has ended both sites. */
     public boolean hasEnded() {
-        return promoted || (witness != null && (witness.saysPromoted() || witness.saysRestored()));
+        return end.isKnown();
     }
 
     /** For a lease that {@link #hasLapsed}. */
@@ -127,7 +135,8 @@ public final class SiteLease {
                 group.host.platform(),
                 () -> site.witnesses().apply(pair.witness()),
                 pair.pairing(),
-                group.name(group.self));
+                group.name(group.self),
+                end::record);
     }
 
     /** Whether it would hold a lease if it needed one. */
@@ -135,18 +144,28 @@ public final class SiteLease {
         return clock.nanos() - renewedAt < sites.leaseNanos() / 2;
     }
 
-    /** On an operator's word that this standby will never be promoted. It lasts until the process stops. */
-    void waive(long pairing) {
-        waived = pairing;
-    }
-
-    private boolean isWaived() {
-        return waived == sites.pairing();
+    /**
+     * Takes an operator's word that this standby will never be promoted, and returns whether the witness has had its chance to hear
+     * of it. The word then renews the lease as the witness would, so a command that fails leaves nothing that a promotion does not
+     * wait out.
+     */
+    boolean abandon(long pairing) {
+        if (witness == null || pairing != sites.pairing() || !sites.isBound()) {
+            return true;
+        }
+        long nowNanos = group.host.platform().nanos();
+        if (abandonment == null || !abandonment.isFreshFor(sites, nowNanos)) {
+            abandonment = new Abandonment(witness, sites, nowNanos);
+        }
+        if (!abandonment.hasTried(nowNanos)) {
+            return false;
+        }
+        onRenewed(pairing, clock.nanos());
+        return true;
     }
 
     private void follow(Sites now) {
         if (now.pairing() != sites.pairing()) {
-            promoted = hasEnded();
             witness = now.hasStandby() ? open(now) : null;
             standby.expect(now.pairing());
             Arrays.fill(grantedAt, NEVER);
@@ -175,8 +194,9 @@ public final class SiteLease {
     }
 
     private void onAnswer(int member, Answer answer, long askedAt) {
-        promoted |= answer == Answer.PROMOTED;
-        if (answer == Answer.GRANTED) {
+        if (answer == Answer.PROMOTED) {
+            end.record();
+        } else if (answer == Answer.GRANTED) {
             grantedAt[member] = askedAt;
             long[] sorted = grantedAt.clone();
             Arrays.sort(sorted);

@@ -50,12 +50,11 @@ public final class SitePlanner {
 
     /** {@code led} is the venue as this member has decided it, or null if it does not lead */
     public void onRequest(SiteRequest request, @Nullable Venue led, Consumer<String> answer) {
-        if (request.kind() == SiteRequest.Kind.ABANDON) {
-            lease.waive(request.sites().pairing());
-        }
+        boolean awaitsWitness = request.kind() == SiteRequest.Kind.ABANDON
+                && !lease.abandon(request.sites().pairing());
         if (lease.hasEnded()) {
             answer.accept("the standby has been promoted");
-        } else if (led == null) {
+        } else if (led == null || awaitsWitness) {
             answer.accept("");
         } else if (led.sites().pairing() == request.sites().pairing()) {
             change(request.kind(), led.sites(), answer);

@@ -17,7 +17,7 @@ public record SiteRequest(Kind kind, Sites sites) {
         DETACH,
         /** Detaches the standby for good. */
         FORGET,
-        /** The same without the witness, on the operator's word. */
+        /** The same, on the operator's word if the witness cannot be told. */
         ABANDON,
         /** A planned promotion. A standby's member passes it on to the live site. */
         HAND_OVER,

@@ -21,15 +21,19 @@ import org.jspecify.annotations.Nullable;
  * What a funds member must know of its site before it has read the log.
  *
  * @param witnesses opens a {@link Sites#witness}. It runs on a worker, and may throw {@code UncheckedIOException}
+ * @param history the one that the cluster file names, or {@link History#UNKNOWN}
  * @param standby null unless the site was made as a standby
  */
 public record SiteSpec(
-        Function<String, Disk> witnesses, @Nullable Standby standby) {
+        Function<String, Disk> witnesses,
+        long history,
+        @Nullable Standby standby) {
     /** For a cluster that will never have a standby. */
     public static final SiteSpec SOLE = new SiteSpec(
             place -> {
                 throw new UncheckedIOException(new IOException("this cluster cannot open " + place));
             },
+            History.UNKNOWN,
             null);
 
     private static final int TERM_BITS = 24;
@@ -62,6 +66,16 @@ public record SiteSpec(
     /** False for a venue that the site before this one logged. */
     public boolean runs(Venue logged) {
         return standby == null || logged.sites().live() >= standby.number;
+    }
+
+    /** False too for a venue from before this site's restore. A member replays those, and their standby was another site's. */
+    boolean decided(Venue logged) {
+        return runs(logged) && logged.listing().history() >= history;
+    }
+
+    /** Tells this site from the venue's others, and from those of its other histories. */
+    String name() {
+        return "site-" + (standby == null ? 0 : standby.number) + (history == History.UNKNOWN ? "" : "-of-" + history);
     }
 
     /** A logged venue as this site's processes are to see it. */

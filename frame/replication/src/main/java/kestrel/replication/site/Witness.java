@@ -1,6 +1,7 @@
 package kestrel.replication.site;
 
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -9,46 +10,56 @@ import kestrel.platform.Platform;
 import kestrel.platform.Worker;
 import kestrel.replication.site.WitnessFiles.Verdict;
 import kestrel.replication.site.WitnessFiles.Word;
+import kestrel.replication.watch.Lookouts;
 import org.jspecify.annotations.Nullable;
 
-/** A member's way to the {@link WitnessFiles}, through a worker of its own, since storage that is away may hang. */
+/** A member's way to the {@link WitnessFiles}, through workers of its own, since storage that is away may hang. */
 final class Witness {
     private static final long RETRY_NANOS = 100_000_000;
 
     private record Reply(@Nullable Word word, String trouble) {}
 
     private final Platform platform;
-    private final Worker worker;
+    private final Lookouts readers;
+    private final Runnable onEnd;
     private final Supplier<WitnessFiles> opener;
 
-    /** Only the worker uses it. */
-    private @Nullable WitnessFiles files;
+    /** Only the workers use it. */
+    private volatile @Nullable WitnessFiles files;
+
+    /** One at a time, since they share a draft. */
+    private @Nullable Worker writes;
 
     private Word latest = Word.NONE;
     private String trouble = "it has not answered";
-    private boolean reading;
     private long readAt;
     private long overdueAt;
 
     Witness(Platform platform, Supplier<Disk> disk, long pairing, String writer) {
+        this(platform, disk, pairing, writer, () -> {});
+    }
+
+    /** {@code onEnd} runs whenever the witness tells of a promotion or a restore, before any other listener. */
+    Witness(Platform platform, Supplier<Disk> disk, long pairing, String writer, Runnable onEnd) {
         this.platform = platform;
-        worker = platform.newWorker("witness");
+        this.onEnd = onEnd;
+        readers = new Lookouts(platform, "witness");
         opener = () -> new WitnessFiles(disk.get(), pairing, writer);
     }
 
     boolean isIdle() {
-        return !reading;
+        return readers.isIdle();
     }
 
     boolean isDue(long nowNanos) {
-        return !reading && nowNanos >= readAt;
+        return readers.hasRoom() && nowNanos >= readAt;
     }
 
     /** The listener runs if the witness, at some moment after this call, knew of no promotion. */
     void read(long gapNanos, Runnable ifNotPromoted) {
-        reading = true;
-        ask(WitnessFiles::read, answered -> {
-            reading = false;
+        readAt = platform.nanos() + 2 * gapNanos;
+        readers.submit(() -> reply(WitnessFiles::read), reply -> {
+            boolean answered = take(reply);
             readAt = platform.nanos() + (answered ? gapNanos : Math.min(gapNanos, RETRY_NANOS));
             overdueAt = readAt + 4 * gapNanos;
             if (answered && !saysPromoted() && !saysRestored()) {
@@ -59,12 +70,12 @@ final class Witness {
 
     /** The listener hears whether the witness answered. */
     void begin(Consumer<Boolean> done) {
-        ask(WitnessFiles::begin, done);
+        write(WitnessFiles::begin, done);
     }
 
     /** The listener hears whether the attachment has ended in the wanted way. */
     void settle(long attachment, Verdict wanted, Consumer<Boolean> done) {
-        ask(found -> found.settle(attachment, wanted), _ -> done.accept(latest.equals(new Word(attachment, wanted))));
+        write(found -> found.settle(attachment, wanted), _ -> done.accept(latest.equals(new Word(attachment, wanted))));
     }
 
     boolean saysPromoted() {
@@ -84,20 +95,27 @@ final class Witness {
         return trouble.isEmpty() && platform.nanos() > overdueAt ? "it does not answer" : trouble;
     }
 
-    private void ask(Function<WitnessFiles, Word> question, Consumer<Boolean> done) {
-        worker.submit(() -> reply(question), reply -> {
-            trouble = reply.trouble;
-            if (reply.word != null && reply.word.attachment() > latest.attachment()) {
-                latest = reply.word;
-            }
-            done.accept(reply.word != null);
-        });
+    private void write(Function<WitnessFiles, Word> change, Consumer<Boolean> done) {
+        writes = writes == null ? platform.newWorker("witness") : writes;
+        writes.submit(() -> reply(change), reply -> done.accept(take(reply)));
+    }
+
+    private boolean take(Reply reply) {
+        trouble = reply.trouble;
+        if (reply.word != null && reply.word.attachment() > latest.attachment()) {
+            latest = reply.word;
+        }
+        if (saysPromoted() || saysRestored()) {
+            onEnd.run();
+        }
+        return reply.word != null;
     }
 
     private Reply reply(Function<WitnessFiles, Word> question) {
         try {
-            files = files == null ? opener.get() : files;
-            return new Reply(question.apply(files), "");
+            WitnessFiles opened = Objects.requireNonNullElseGet(files, opener);
+            files = opened;
+            return new Reply(question.apply(opened), "");
         } catch (UncheckedIOException e) {
             return new Reply(null, String.valueOf(e.getMessage()));
         }

@@ -1,0 +1,57 @@
+package kestrel.replication.site;
+
+import kestrel.log.EndNotices;
+import kestrel.log.Folder;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.replication.consensus.Group;
+
+/**
+ * A member's knowledge that a promotion or a restore has ended its site. It keeps that on its disk and tells the other members, since
+ * a site whose standby is detached needs no lease, and would go on whenever the witness is away.
+ */
+final class SiteEnd {
+    private static final long TELL_GAP_NANOS = 100_000_000;
+
+    private final Group group;
+    private final Folder folder;
+    private final String file;
+    private boolean known;
+    private long tellAt;
+
+    SiteEnd(Group group, SiteSpec site) {
+        this.group = group;
+        folder = group.host.folder(EndNotices.FOLDER);
+        file = folder.file(site.name());
+        known = folder.disk().exists(file);
+        group.host.mesh().on(MessageType.SITE_ENDED, (_, message) -> {
+            // Without the flag it may be a hand-over, which the standby has yet to fetch from these members.
+            if (message.hasRemaining() && message.flag()) {
+                record();
+            }
+        });
+    }
+
+    boolean isKnown() {
+        return known;
+    }
+
+    /** Blocks until it is durable. */
+    void record() {
+        if (!known) {
+            folder.disk().create(file).close();
+            folder.sync();
+            known = true;
+            group.note("has learnt that the venue has left this site, and takes no part ever again");
+        }
+    }
+
+    void tellOthers(long nowNanos) {
+        if (known && nowNanos >= tellAt) {
+            tellAt = nowNanos + TELL_GAP_NANOS;
+            for (Group.Peer peer : group.peers) {
+                peer.link().begin(MessageType.SITE_ENDED).flag(true);
+                peer.link().send();
+            }
+        }
+    }
+}

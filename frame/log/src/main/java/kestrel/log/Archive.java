@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * while the archive cannot be reached.
  */
 public final class Archive {
+    /** The folder of the backups, beside those of the logs. */
+    public static final String BACKUPS = "backups";
+
     /** A listing is used once more for each so many files, which keeps its cost to a millisecond or two a use. */
     private static final int FILES_PER_USE = 1000;
 
@@ -54,6 +57,10 @@ public final class Archive {
     /** Whether its files grow and can be deleted. If not, each call of {@link #extend} makes a new one, for good. */
     public boolean changesFiles() {
         return takesOpenSegments && folder.disk().canChangeFiles();
+    }
+
+    public boolean holdsBackups() {
+        return !folder.disk().list(BACKUPS).isEmpty();
     }
 
     public long freeBytes() {

@@ -22,6 +22,13 @@ final class Preamble {
         return out.i32(Bytes.crc32c(out.array(), 0, out.size()));
     }
 
+    /** Anything, if the preamble is damaged. */
+    static long clusterId(DiskFile file) {
+        byte[] bytes = new byte[BYTES];
+        file.read(0, bytes, 0, BYTES);
+        return Bytes.getLong(bytes, 8);
+    }
+
     /** Returns false if the preamble is damaged. */
     static boolean check(Folder folder, String path, DiskFile file) {
         return readTag(folder, path, file).isPresent();

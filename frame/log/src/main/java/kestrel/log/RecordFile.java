@@ -1,5 +1,6 @@
 package kestrel.log;
 
+import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.ChecksumException;
@@ -62,6 +63,13 @@ public final class RecordFile implements AutoCloseable {
         }
         folder.disk().rename(folder.file(name + PARTIAL), folder.file(name));
         folder.sync();
+    }
+
+    /** The cluster that a file claims to be of, for a reader that knows of none. Only reading it shows damage. */
+    public static long clusterId(Disk disk, String path) {
+        try (DiskFile file = disk.open(path)) {
+            return Preamble.clusterId(file);
+        }
     }
 
     /** What {@link #replace} wrote, or null if it is missing or damaged. */

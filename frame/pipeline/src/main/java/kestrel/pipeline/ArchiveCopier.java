@@ -208,7 +208,7 @@ final class ArchiveCopier {
     /** Returns whether the device has room, or has just been given some, which takes a while to show. */
     private boolean makeRoom(ArchivePolicy policy, boolean isDue) {
         boolean roomy = host.tuning().hasArchiveRoom(archive.freeBytes());
-        if (archive.changesFiles() && (isDue || !roomy)) {
+        if (archive.changesFiles() && (isDue || !roomy) && !holdsUnknownBackups(policy)) {
             Segments files = archive.segments();
             Cursor kept = policy.keptFrom(files, roomy);
             if (kept != null && files.starts().lower(kept.position()) != null) {
@@ -217,6 +217,13 @@ final class ArchiveCopier {
             }
         }
         return roomy;
+    }
+
+    /** As after an upgrade, or on a new disk that has yet to hear from the others. They may need any of the log. */
+    private boolean holdsUnknownBackups(ArchivePolicy policy) {
+        return kind == ArchiveKind.FUNDS
+                && policy.scope().archivedBackup() == ArchiveScope.NO_BACKUP
+                && archive.holdsBackups();
     }
 
     private static long size(Segments files) {

@@ -43,19 +43,19 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
 
     /** What follows must be in it. The record before that may begin anywhere, as after an upgrade. */
     long requiredFrom() {
-        return forGood ? scope.from() : lastBackup();
+        return forGood ? scope.from() : restoredFrom();
     }
 
     /** The start of the first file that is checked, if nothing before it is wanted, or else null. It blocks. */
     @Nullable
     Cursor checkedFrom(Segments files) {
-        return lastExpiry(files, lastBackup(), true);
+        return lastExpiry(files, restoredFrom(), true);
     }
 
     /** The same for keeping. What follows the older backup is kept too, in case the newer is lost, unless space is short. */
     @Nullable
     Cursor keptFrom(Segments files, boolean roomy) {
-        return lastExpiry(files, roomy ? olderBackup() : lastBackup(), roomy);
+        return lastExpiry(files, roomy ? olderBackup() : restoredFrom(), roomy);
     }
 
     private @Nullable Cursor lastExpiry(Segments files, long backup, boolean roomy) {
@@ -103,7 +103,12 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         return hasBackup() ? scope.backups().getFirst() : NOTHING;
     }
 
-    long lastBackup() {
+    /** A later backup that is kept elsewhere does not free the archive from going on from its own. */
+    long restoredFrom() {
+        return Math.min(lastBackup(), scope.archivedBackup());
+    }
+
+    private long lastBackup() {
         return hasBackup() ? scope.backups().getLast() : NOTHING;
     }
 }

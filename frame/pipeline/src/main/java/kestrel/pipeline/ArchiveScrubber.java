@@ -393,13 +393,13 @@ final class ArchiveScrubber {
     /** For a process that is stopping, whose worker is idle. It blocks. See {@link ArchiveReader#firstGap}. */
     long gapAfterBackup(ArchivePolicy policy, long end, long deadlineNanos) {
         for (Loss loss : losses.values()) {
-            if (loss.lost().next().position() > policy.lastBackup()
+            if (loss.lost().next().position() > policy.restoredFrom()
                     && reader.check(policy, loss.first(), end).first().equals(loss.first())) {
                 return loss.first().position();
             }
         }
         return reader.firstGap(
-                policy, policy.lastBackup(), end, () -> host.platform().nanos() < deadlineNanos);
+                policy, policy.restoredFrom(), end, () -> host.platform().nanos() < deadlineNanos);
     }
 
     /** An archive that cannot be reached is tried again later. The archiver tells the operator. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -258,6 +259,25 @@ class FundsArchivingTest {
         }
         assertThat(first(ofA)).isBetween(backups.getFirst() - 512, backups.getFirst());
         awaitAll(Wholeness.WHOLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatFollowsTheArchivesOwnBackupOutlivesLaterOnesElsewhereAndAFullDevice(boolean isKnown) {
+        rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_BYTES, 1024).with(Setting.DISK_RESERVE_BYTES, 1000));
+        start(true);
+        ofA.create(Archive.BACKUPS + "/one/manifest").close();
+        for (int round = 0; round < 3; round++) {
+            long end = a().visible();
+            members.forEach(member -> member.scope =
+                    isKnown ? new ArchiveScope(0, List.of(0L, end), 0) : new ArchiveScope(0, List.of(end)));
+            record(200);
+            trim();
+        }
+        ofA.leaveFree(3999);
+        record(3);
+
+        assertThat(first(ofA)).isZero();
     }
 
     @Test

@@ -37,6 +37,7 @@ import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldCluster;
+import kestrel.replication.watch.PinKeeper;
 import kestrel.replication.watch.StopLeases;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -48,6 +49,7 @@ public final class FundsReplica extends Replica {
     private final LaneReaders laneReaders;
     private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
+    private final PinKeeper pins;
     private final OldCluster oldCluster;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
@@ -84,6 +86,7 @@ public final class FundsReplica extends Replica {
         laneReaders = new LaneReaders(host.mesh());
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
+        pins = new PinKeeper(group, () -> consumersOf = null);
         this.oldCluster = oldCluster;
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
@@ -277,7 +280,7 @@ public final class FundsReplica extends Replica {
         Venue venue = leaders.venue();
         if (venue != null && (consumersOf == null || consumersOf.version() != venue.version())) {
             consumersOf = venue;
-            archiveScope = splitSteps.archiveScope(venue.placement());
+            archiveScope = pins.addTo(splitSteps.archiveScope(venue.placement()), venue.placement());
             consumers = new Wiring(group.host.mesh().spec(), venue).fundsConsumers(group.partition);
         }
         return consumers;

@@ -22,6 +22,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.watch.PinKeeper;
 import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     }
 
     public final Group group;
+    public final PinKeeper pins;
     final Consensus consensus;
     private final Mesh mesh;
     private final Host host;
@@ -53,6 +55,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         mesh.listen();
         host = new Host(mesh, disk);
         group = new Group(host, 0);
+        pins = new PinKeeper(group, () -> {});
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
         consensus = new Consensus(group, store, () -> {}, () -> couldServe);
     }

@@ -47,7 +47,7 @@ public final class ArchivePlace {
         history = cluster.file().history();
         folder = cluster.archiveDir();
         this.cluster = cluster;
-        file = cluster.path().resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
+        file = fileIn(cluster.path());
     }
 
     public Path file() {
@@ -127,9 +127,13 @@ public final class ArchivePlace {
     }
 
     /** For a backup that has been fetched from the bucket that a file names. */
-    public void noteBucket(Path named) {
-        new FolderDisk(cluster.path()).delete(NOTED_FOLDER);
-        DurableFiles.copy(named, file);
+    public static void noteBucket(Path named, Path backup) {
+        new FolderDisk(backup).delete(NOTED_FOLDER);
+        DurableFiles.copy(named, fileIn(backup));
+    }
+
+    private static Path fileIn(Path cluster) {
+        return cluster.resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
 
     /** Where a file of the archive is while it is being written. */

@@ -1,70 +1,52 @@
 package kestrel.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import kestrel.audit.RemoteCluster;
 import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.DurableFiles;
-import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
-import kestrel.log.DiskCopy;
+import kestrel.cluster.Progress;
+import kestrel.log.Archive;
+import kestrel.operations.BackupShelf.Item;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.spec.Setting;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
-import kestrel.platform.DiskFile;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.operate.NoteBackup;
+import kestrel.replication.watch.BackupPins;
 import kestrel.runtime.FolderDisk;
 
 /**
- * The backups in an archive's {@code backups/}, each named by the time at which it was begun. They hold snapshots and the short
- * stretches of log between them, and leave the rest to the archive, so their size does not depend on the venue's age.
+ * Takes backups into an archive, and out of it again. They hold snapshots and the short stretches of log between them, and leave the
+ * rest to the archive, so their size does not depend on the venue's age.
  */
 public final class ArchivedBackups {
-    private static final String FOLDER = "backups";
-    private static final DateTimeFormatter NAME =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
-    /** As many as funds keeps its archived log for, whatever its settings. */
-    private static final int LATEST_KEPT = 2;
+    /** Not the folder that they are stored in, or one whose upload was cut short would look finished on its host. */
+    private static final String UPLOADS = "uploads";
 
-    private static final int DAYS_KEPT = 7;
-    private static final String CONTENTS = "contents";
-    private static final int PIECE_BYTES = 1 << 20;
-
-    private final Disk archive;
-
-    ArchivedBackups(Disk archive) {
-        this.archive = archive;
-    }
+    private ArchivedBackups() {}
 
     /** Takes one into this host's archive, and drops those that are no longer kept. */
     public static Manifest take(Site site) {
         ArchivePlace place = new ArchivePlace(site.folder);
         Disk archive = place.open();
-        if (site.survey().wiring().venue().placement().settlement().stream()
-                .noneMatch(twin -> place.bucket().isPresent() || place.isUsedBy(twin))) {
+        List<String> twins = site.survey().wiring().venue().placement().settlement().stream()
+                .filter(twin -> place.bucket().isPresent() || place.isUsedBy(twin))
+                .toList();
+        if (twins.isEmpty()) {
             throw new CommandException(site.folder.archiveDir() + " is not where a settlement twin archives;"
                     + " mount that storage, run this on a twin's host, or take a backup that stands alone with --to");
         }
@@ -72,22 +54,28 @@ public final class ArchivedBackups {
             throw new CommandException("the archive has yet to copy the ledger from before the restore");
         }
         Instant now = Instant.now();
-        Manifest manifest = Backup.copy(site, place.staged(path(now)), null, archive);
-        ArchivedBackups backups = new ArchivedBackups(archive);
+        String name = BackupShelf.name(now);
+        String folder = archive.canChangeFiles() ? Archive.BACKUPS : UPLOADS;
+        Path written = place.staged(folder + "/" + name);
+        Item taken = new Item(BackupShelf.path(name), Backup.copy(site, written, null, archive));
+        BackupShelf shelf = new BackupShelf(archive);
         if (!archive.canChangeFiles()) {
-            backups.upload(place.staged(path(now)), path(now));
+            shelf.upload(written, folder + "/" + name, taken.path());
         }
-        announce(site, manifest.note());
-        if (archive.canChangeFiles()) {
-            backups.expired(now, site.folder.spec().tuning()).forEach(old -> {
-                archive.delete(path(old) + "/" + Manifest.FILE);
-                DurableFiles.discard(place.staged(path(old)));
-            });
-        }
-        return manifest;
+        // Nothing is deleted from a bucket, so its others need not be read.
+        List<Item> finished = archive.canChangeFiles() ? shelf.finished() : List.of(taken);
+        pin(site, twins, finished.stream().map(Item::manifest).toList());
+        announce(site, taken.manifest().note());
+        BackupShelf.expired(finished, now, site.folder.spec().tuning()).stream()
+                .filter(old -> !old.equals(taken))
+                .forEach(old -> BackupPruning.drop(place.staged(old.path())));
+        BackupPruning.dropAbandoned(
+                place.staged(folder),
+                finished.stream().map(kept -> place.staged(kept.path())).toList());
+        return taken.manifest();
     }
 
-    /** Gives the work a backup's folder: the one that is named, or the latest before a stamp in the archive that is named. */
+    /** Gives the work a backup's folder: the one that is named, or the latest sound one before a stamp in the archive that is named. */
     public static void open(Path named, long beforeStamp, Consumer<Path> work) {
         if (Files.notExists(named)
                 || Files.exists(named.resolve(Manifest.FILE))
@@ -96,79 +84,75 @@ public final class ArchivedBackups {
             return;
         }
         Map.Entry<String, Disk> archive = ArchivePlace.named(named, History.UNKNOWN);
-        ArchivedBackups backups = new ArchivedBackups(archive.getValue());
-        String path = backups.latest(Manifest.timeOf(beforeStamp))
-                .map(ArchivedBackups::path)
-                .orElseThrow(() -> new CommandException(named + " is neither a backup nor an archive that has one"
-                        + (beforeStamp == Long.MAX_VALUE ? "" : " from before that time")));
-        if (Files.isDirectory(named)) {
-            Path folder = Path.of(archive.getKey());
-            List<Path> later = HistoryFolders.after(folder);
-            if (!later.isEmpty()) {
-                throw new CommandException(later.getLast()
-                        + " is the archive of a venue that was restored since; name that, or for the earlier venue "
-                        + folder.resolve(path));
+        BackupShelf shelf = new BackupShelf(archive.getValue());
+        List<Item> finished = shelf.finished();
+        shelf.unreadable(finished).forEach(path -> Progress.say("passing over " + path + ": its manifest is damaged"));
+        List<Item> early = finished.stream()
+                .filter(item -> item.manifest().stamp() < beforeStamp)
+                .toList();
+        if (early.isEmpty()) {
+            throw new CommandException(named + " is neither a backup nor an archive that has one"
+                    + (beforeStamp == Long.MAX_VALUE ? "" : " from before that time"));
+        }
+        Path place = Path.of(archive.getKey());
+        List<Path> later = Files.isDirectory(place) ? HistoryFolders.after(place) : List.of();
+        if (!later.isEmpty()) {
+            throw new CommandException(later.getLast()
+                    + " is the archive of a venue that was restored since; name that, or for the earlier venue "
+                    + place.resolve(early.getFirst().path()));
+        }
+        for (Item item : early) {
+            boolean isDone = inFolder(place, shelf, item, backup -> {
+                Optional<String> damage = BackupCheck.damage(backup);
+                damage.ifPresentOrElse(
+                        why -> Progress.say("passing over " + item.path() + ": " + why), () -> work.accept(backup));
+                return damage.isEmpty();
+            });
+            if (isDone) {
+                return;
             }
-            work.accept(folder.resolve(path));
-            return;
+        }
+        throw new CommandException("every backup in " + named + " that could be used is damaged");
+    }
+
+    /** @param place the archive's folder, or the file that names its bucket */
+    private static <T> T inFolder(Path place, BackupShelf shelf, Item item, Function<Path, T> work) {
+        if (Files.isDirectory(place)) {
+            return work.apply(place.resolve(item.path()));
         }
         Path scratch = RemoteCluster.newScratchFolder();
         try {
-            backups.download(path, new FolderDisk(scratch));
-            new ArchivePlace(FolderEdits.saved(scratch)).noteBucket(named);
-            work.accept(scratch);
+            shelf.download(item, new FolderDisk(scratch));
+            ArchivePlace.noteBucket(place, scratch);
+            return work.apply(scratch);
         } finally {
             ClusterFolder.deleteTree(scratch);
         }
     }
 
-    /** The folders of those that are finished. */
-    List<String> paths() {
-        return all().stream()
-                .filter(this::isFinished)
-                .map(ArchivedBackups::path)
-                .toList();
-    }
-
-    /** When the last finished one before a time was begun. */
-    Optional<Instant> latest(Instant before) {
-        return all().reversed().stream()
-                .filter(before::isAfter)
-                .filter(this::isFinished)
-                .findFirst();
-    }
-
-    /** All but the latest, and the first of each day of the last week, as far as the archived funds log is sure to reach back. */
-    List<Instant> expired(Instant now, Tuning tuning) {
-        List<Instant> finished = all().stream().filter(this::isFinished).toList();
-        Instant keptFrom = finished.size() < LATEST_KEPT ? Instant.MIN : finished.get(finished.size() - LATEST_KEPT);
-        long days = tuning.get(Setting.ARCHIVE_FUNDS_BYTES) > 0
-                ? 0
-                : Math.min(DAYS_KEPT, tuning.get(Setting.ARCHIVE_FUNDS_DAYS));
-        Map<Instant, Instant> firstByDay = new HashMap<>();
-        finished.stream()
-                .filter(now.minus(Duration.ofDays(days))::isBefore)
-                .forEach(time -> firstByDay.putIfAbsent(time.truncatedTo(ChronoUnit.DAYS), time));
-        return all().stream()
-                .filter(time -> time.isBefore(keptFrom) && !firstByDay.containsValue(time))
-                .toList();
-    }
-
-    private List<Instant> all() {
-        archive.forgetListing(FOLDER);
-        return archive.list(FOLDER).stream()
-                .filter(name -> name.matches("[0-9]{8}T[0-9]{6}\\.[0-9]{3}Z"))
-                .map(name -> NAME.parse(name, Instant::from))
-                .toList();
-    }
-
-    private boolean isFinished(Instant time) {
-        return archive.exists(path(time) + "/" + Manifest.FILE);
+    /** Has funds keep the log that follows them. Members that do not answer hear of it from the others. */
+    static void pin(Site site, List<String> twins, List<Manifest> finished) {
+        BackupPins pins = new BackupPins(finished.stream()
+                .flatMap(backup -> twins.stream()
+                        .map(twin -> new BackupPins.Pin(twin, backup.note().ends())))
+                .toList());
+        site.await("funds to keep what follows the backup", () -> {
+            Survey survey = site.survey();
+            Predicate<String> saves = member -> survey.processes().containsKey(member)
+                    && site.remote
+                            .call(member, MessageType.PIN_BACKUPS, pins.write(), Decoder::flag)
+                            .orElse(false);
+            return Site.unless(
+                    IntStream.range(0, survey.wiring().venue().listing().partitions())
+                            .mapToObj(survey.wiring().spec()::members)
+                            .allMatch(members -> members.stream().filter(saves).count() > members.size() / 2),
+                    "too few members have noted it");
+        });
     }
 
     /** A server has no operator's key, so it asks the leader as a peer. */
     private static void announce(Site site, NoteBackup note) {
-        site.await("funds to keep what follows the backup", () -> {
+        site.await("funds to log the backup", () -> {
             Survey survey = site.survey();
             boolean isNoted = survey.isOfStandby()
                     || survey.wiring().venue().placement().backups().contains(note.ends());
@@ -180,35 +164,5 @@ public final class ArchivedBackups {
             }
             return Site.unless(isNoted, "it has yet to log that");
         });
-    }
-
-    /** The manifest goes last. Before it goes a list of the files, since a bucket has no folders to walk. */
-    private void upload(Path staged, String path) {
-        try (Stream<Path> tree = Files.walk(staged)) {
-            List<String> names = tree.filter(Files::isRegularFile)
-                    .map(file -> staged.relativize(file).toString())
-                    .sorted(Comparator.comparing(Manifest.FILE::equals))
-                    .toList();
-            Files.write(staged.resolve(CONTENTS), names);
-            Stream.concat(Stream.of(CONTENTS), names.stream())
-                    .forEach(name -> archive.rename(path + "/" + name, path + "/" + name));
-        } catch (IOException e) {
-            throw CommandException.cannot("upload", staged, e);
-        } finally {
-            DurableFiles.discard(staged);
-        }
-    }
-
-    private void download(String path, Disk to) {
-        byte[] piece = new byte[PIECE_BYTES];
-        String contents;
-        try (DiskFile file = archive.open(path + "/" + CONTENTS)) {
-            contents = new String(piece, 0, file.read(0, piece, 0, piece.length), UTF_8);
-        }
-        contents.lines().forEach(name -> DiskCopy.copy(archive, path + "/" + name, to, name));
-    }
-
-    private static String path(Instant time) {
-        return FOLDER + "/" + NAME.format(time);
     }
 }

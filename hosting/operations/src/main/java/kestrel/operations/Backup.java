@@ -48,6 +48,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.watch.BackupPins;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,7 @@ public final class Backup {
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         Manifest manifest = copy(site, path, earlier, null);
         if (site.survey().isOfStandby()) {
+            ArchivedBackups.pin(site, List.of(BackupPins.ELSEWHERE), List.of(manifest));
             return manifest;
         }
         try {

@@ -1,13 +1,18 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
+import kestrel.log.ForeignDataException;
 import kestrel.log.Proof;
 import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
@@ -15,6 +20,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.MalformedException;
+import kestrel.runtime.FolderDisk;
 
 /** Whether a backup's files are intact, and belong together. Each call throws {@link CommandException} if not. */
 final class BackupCheck {
@@ -22,8 +28,27 @@ final class BackupCheck {
 
     private BackupCheck() {}
 
+    /** Why the backup in a folder cannot be restored, whatever the archives hold. */
+    static Optional<String> damage(Path backup) {
+        try {
+            var _ = requireSound(FolderEdits.saved(backup));
+            return Optional.empty();
+        } catch (CommandException | ForeignDataException | UncheckedIOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
     /** Reads every byte. */
-    static void requireWhole(Folder root, Manifest manifest) {
+    static Manifest requireSound(ClusterFolder saved) {
+        Folder root =
+                new Folder(FolderDisk.readOnly(saved.path()), "", saved.file().id());
+        Manifest manifest = Manifest.read(saved.path(), root);
+        requireWhole(root, manifest);
+        FolderEdits.requireRestorable(saved, !manifest.isInArchive());
+        return manifest;
+    }
+
+    private static void requireWhole(Folder root, Manifest manifest) {
         Progress progress = new Progress("checking the backup", manifest.parts().size());
         for (Manifest.Part part : manifest.parts()) {
             requireIntact(root, part);

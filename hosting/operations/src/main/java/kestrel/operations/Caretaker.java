@@ -115,7 +115,7 @@ public final class Caretaker {
         Instant before = Objects.requireNonNullElse(backedUp, now);
         backedUp = before;
         // One that a wrong clock has dated far ahead must not put off the next.
-        Instant latest = new ArchivedBackups(archive).latest(now.plus(interval)).orElse(before);
+        Instant latest = new BackupShelf(archive).lastBegun(now.plus(interval)).orElse(before);
         backedUp = latest;
         if (now.isAfter(latest.plus(interval))) {
             try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));

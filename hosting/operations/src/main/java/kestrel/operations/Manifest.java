@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -70,10 +71,17 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
     }
 
     static Manifest read(Path backup, Folder root) {
-        Decoder in = RecordFile.read(root, FILE);
-        if (in == null) {
-            throw new CommandException(backup + " is not a finished backup: its manifest is missing or damaged");
-        }
+        return find(root)
+                .orElseThrow(() ->
+                        new CommandException(backup + " is not a finished backup: its manifest is missing or damaged"));
+    }
+
+    /** Empty if it is missing or damaged. */
+    static Optional<Manifest> find(Folder root) {
+        return Optional.ofNullable(RecordFile.read(root, FILE)).map(Manifest::read);
+    }
+
+    private static Manifest read(Decoder in) {
         long version = in.varint();
         if (version < 1 || version > VERSION) {
             throw new UnknownFormatException("the backup", version, VERSION);

@@ -43,7 +43,7 @@ final class OldSnapshots {
         wiring = survey.wiring();
         archive = new Folder(
                 new ArchivePlace(site.folder).open(), "", wiring.spec().id());
-        new ArchivedBackups(archive.disk()).paths().forEach(path -> backups.add(archive.in(path)));
+        new BackupShelf(archive.disk()).finished().forEach(item -> backups.add(archive.in(item.path())));
         if (named != null) {
             backups.add(new Folder(FolderDisk.readOnly(named), "", archive.clusterId()));
             var _ = Manifest.read(named, backups.getLast());

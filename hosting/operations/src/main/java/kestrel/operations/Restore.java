@@ -68,9 +68,7 @@ public final class Restore {
 
         saved = FolderEdits.saved(backup);
         root = new Folder(new FolderDisk(backup), "", saved.file().id());
-        manifest = Manifest.read(backup, root);
-        BackupCheck.requireWhole(root, manifest);
-        FolderEdits.requireRestorable(saved, !manifest.isInArchive());
+        manifest = BackupCheck.requireSound(saved);
         // An archive that is not to be replayed still has what came before.
         Map<String, Disk> known = new LinkedHashMap<>(archives);
         if (archives.isEmpty() || manifest.isInArchive()) {

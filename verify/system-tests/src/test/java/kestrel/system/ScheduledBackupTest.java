@@ -86,6 +86,29 @@ class ScheduledBackupTest {
                 .contains("damaged or missing at position 0");
     }
 
+    @Test
+    void aRestorePassesOverADamagedBackupAndLaterCopiesElsewhereCutNothingOff() throws IOException {
+        String trades;
+        try (TestCluster old = start("--set=backup_interval_ms=0", "--set=archive_funds_days=0")) {
+            for (int round = 0; round < 4; round++) {
+                old.succeed(round < 2 ? "backup" : "backup --to=" + files.resolve("copy-" + round));
+                old.trade(1000);
+            }
+            trades = old.succeed("trades");
+            old.succeed("down");
+        }
+        Files.writeString(backups().getLast().resolve("snapshots/settlement/" + "0".repeat(19) + "1.snapshot"), "bad");
+
+        Invocation restore = Invocation.in(files.resolve("new"), "restore", "--from=" + files.resolve("old/archive"));
+
+        assertThat(restore.err())
+                .contains("passing over backups/" + backups().getLast().getFileName());
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            restored.succeed("up");
+            assertThat(restored.succeed("trades")).isEqualTo(trades);
+        }
+    }
+
     /** With several segments of the ledger left to the archive. */
     private TestCluster start(String... options) {
         Stream<String> small = Stream.of(

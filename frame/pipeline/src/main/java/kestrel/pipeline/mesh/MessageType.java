@@ -138,5 +138,7 @@ public enum MessageType {
     /** Asks a funds member of a restored venue to post the notice that ends the old cluster. */
     POST_END_NOTICE,
     /** To the first partition's leader: the old cluster has had its notice, and the time to see it. */
-    OLD_CLUSTER_ENDED
+    OLD_CLUSTER_ENDED,
+    /** Tells a funds member of backups in its site's archives. The answer says whether it has them on its disk. */
+    PIN_BACKUPS
 }

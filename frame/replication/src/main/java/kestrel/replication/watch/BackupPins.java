@@ -1,0 +1,85 @@
+package kestrel.replication.watch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import kestrel.pipeline.ArchiveScope;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Placement;
+
+/**
+ * The last two backups in each settlement twin's archive, since hosts may have an archive each. They are ordered by the log, so it
+ * does not matter when, or how often, one is heard of.
+ *
+ * @param pins the latest first
+ */
+public record BackupPins(List<Pin> pins) {
+    public static final int KEPT = 2;
+    /** In place of a twin, for a standby's backups that are in no archive. The live site logs its own. */
+    public static final String ELSEWHERE = "";
+
+    static final BackupPins NONE = new BackupPins(List.of());
+
+    private static final Comparator<Pin> LATEST_FIRST =
+            Comparator.comparingLong(Pin::reach).reversed().thenComparing(Pin::twin);
+
+    /** Where one backup leaves each partition's log. */
+    public record Pin(String twin, List<Long> ends) {
+        private long reach() {
+            return ends.stream().mapToLong(Long::longValue).sum();
+        }
+    }
+
+    public Encoder write() {
+        return new Encoder().list(pins, (pin, out) -> out.text(pin.twin).list(pin.ends, (end, to) -> to.varint(end)));
+    }
+
+    static BackupPins read(Decoder in) {
+        return new BackupPins(in.list(pin -> new Pin(pin.text(), pin.list(Decoder::varint))));
+    }
+
+    BackupPins with(BackupPins more) {
+        Map<String, Integer> counts = new HashMap<>();
+        List<Pin> kept = new ArrayList<>();
+        for (Pin pin : Stream.concat(pins.stream(), more.pins.stream())
+                .distinct()
+                .sorted(LATEST_FIRST)
+                .toList()) {
+            if (counts.merge(pin.twin, 1, Integer::sum) <= KEPT) {
+                kept.add(pin);
+            }
+        }
+        return new BackupPins(List.copyOf(kept));
+    }
+
+    /** Adds them to what the log says of a partition. A host that settlement has left takes no more, so its own give way to later ones. */
+    ArchiveScope addTo(ArchiveScope logged, Placement placement, int partition) {
+        if (pins.isEmpty() || logged.equals(ArchiveScope.NOTHING)) {
+            return logged;
+        }
+        NavigableSet<Long> kept = new TreeSet<>();
+        NavigableSet<Long> archived = new TreeSet<>();
+        NavigableSet<Long> all = new TreeSet<>(logged.backups());
+        for (Pin pin : pins) {
+            // A backup from before the partition needs it from its fork.
+            long end = partition < pin.ends.size() ? pin.ends.get(partition) : logged.from();
+            all.add(end);
+            if (!pin.twin.equals(ELSEWHERE)) {
+                archived.add(end);
+            }
+            if (placement.settlement().contains(pin.twin)) {
+                kept.add(end);
+            }
+        }
+        Stream.of(all, archived)
+                .forEach(ends -> ends.reversed().stream().limit(KEPT).forEach(kept::add));
+        return new ArchiveScope(
+                logged.from(), List.copyOf(kept), archived.isEmpty() ? ArchiveScope.NO_BACKUP : archived.last());
+    }
+}

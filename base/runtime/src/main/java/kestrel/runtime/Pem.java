@@ -92,16 +92,6 @@ public final class Pem {
         }
     }
 
-    /** Throws an {@link IllegalArgumentException} unless the chain is valid now, and leads to one of the authorities. */
-    public static void requireTrusted(String chain, String authorities) {
-        try {
-            // That is what TLS 1.3 calls every key exchange.
-            ((X509TrustManager) trustManagers(authorities)[0]).checkServerTrusted(certificates(chain), "UNKNOWN");
-        } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalArgumentException(e.getMessage(), e);
-        }
-    }
-
     private static TrustManager[] trustManagers(String text) throws IOException, GeneralSecurityException {
         KeyStore store = KeyStore.getInstance("PKCS12");
         store.load(null, null);

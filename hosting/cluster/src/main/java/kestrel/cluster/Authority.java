@@ -83,10 +83,10 @@ final class Authority {
 
     /** A new key, with a certificate that is good for these names of one host. */
     String certify(List<String> names) {
-        return certify(names, newKeys());
+        return certify(names, newKeys(), HOST_LIFE);
     }
 
-    String certify(List<String> names, KeyPair keys) {
+    String certify(List<String> names, KeyPair keys, Duration life) {
         try {
             GeneralName[] subjects = names.stream()
                     .map(name -> new GeneralName(
@@ -96,7 +96,7 @@ final class Authority {
                             certificate.getSubjectX500Principal(),
                             new X500Principal("O=Kestrel host"),
                             keys.getPublic(),
-                            HOST_LIFE)
+                            life)
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(
                             Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
@@ -111,7 +111,7 @@ final class Authority {
         }
     }
 
-    private static KeyPair newKeys() {
+    static KeyPair newKeys() {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));

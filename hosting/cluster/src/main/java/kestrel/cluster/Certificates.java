@@ -1,4 +1,7 @@
 package kestrel.cluster;
+import kestrel.runtime.TrialHandshake;
+import java.security.cert.CertificateException;
+import java.nio.file.LinkOption;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,12 +46,20 @@ final class Certificates {
     }
 
     /** For a process that is running, which must not give up a certificate that works for one that its peers would refuse. */
-    OfHost renewed(String host) {
+    OfHost renewed(String host, OfHost inUse) {
         OfHost next = ofHost(host);
         try {
-            Pem.requireTrusted(requireNonNull(next.links.identity()), requireNonNull(next.links.authority()));
+            TrialHandshake.require(next.links, host);
         } catch (IllegalArgumentException e) {
             throw new CommandException(hostFile(host) + " is not valid by " + AUTHORITY + ": " + e.getMessage(), e);
+        }
+        // One that is in use already must not hold up the renewal of the others.
+        if (!next.doors.equals(inUse.doors)) {
+            try {
+                Pem.certificates(next.doors)[0].checkValidity();
+            } catch (CertificateException e) {
+                throw new CommandException(doorFile(host) + " is not valid now: " + e.getMessage(), e);
+            }
         }
         return next;
     }
@@ -79,7 +90,7 @@ final class Certificates {
     /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
     String doorIdentity(String host) {
         Path own = doorFile(host);
-        return Files.exists(own) ? read(own, Pem::requireOwnKey) : identity(host);
+        return Files.exists(own, LinkOption.NOFOLLOW_LINKS) ? read(own, Pem::requireOwnKey) : identity(host);
     }
 
     /** When the first certificate ends that a host depends on. Others among the trusted ones may well have ended. */

@@ -113,7 +113,7 @@ public final class ClusterFolder {
             String host = member(name).address().host();
             Certificates all = certificates();
             var certificateWatch = new CredentialWatch<>(
-                    "its certificates", all.filesOf(host), () -> all.ofHost(host), _ -> all.renewed(host));
+                    "its certificates", all.filesOf(host), () -> all.ofHost(host), inUse -> all.renewed(host, inUse));
             ownCertificates = certificateWatch;
             watches.add(certificateWatch);
         }

@@ -19,6 +19,8 @@ final class CredentialWatch<T> implements Supplier<T> {
     private final UnaryOperator<T> reload;
     private volatile T value;
     private List<String> contents;
+    /** Why the files were last refused. Time alone can end that, so they are judged again. */
+    private String refusal = "";
 
     /** {@code reload} is given what is in use, and throws a {@link CommandException} if the files cannot take its place. */
     CredentialWatch(String name, List<Path> files, Supplier<T> load, UnaryOperator<T> reload) {
@@ -44,17 +46,23 @@ final class CredentialWatch<T> implements Supplier<T> {
         return value;
     }
 
-    private void poll(Consumer<String> notes) {
+    void poll(Consumer<String> notes) {
         List<String> now = contents();
-        if (now.equals(contents)) {
+        boolean isSame = now.equals(contents);
+        if (isSame && refusal.isEmpty()) {
             return;
         }
         contents = now;
         try {
             value = reload.apply(value);
+            refusal = "";
             notes.accept("has reloaded " + name);
         } catch (CommandException e) {
-            notes.accept("has not reloaded " + name + ": " + e.getMessage());
+            String note = "has not reloaded " + name + ": " + e.getMessage();
+            if (!isSame || !note.equals(refusal)) {
+                notes.accept(note);
+            }
+            refusal = note;
         }
     }
 

@@ -1,4 +1,5 @@
 package kestrel.cluster;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,13 +66,44 @@ class CertificatesTest {
                 .hasMessageContainingAll("host-a.test.pem", "is not that of");
     }
 
+    @Test
+    void aRenewalMustBeTrustedAndNameItsHost() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        Certificates.OfHost inUse = certificates.ofHost(HOST);
+
+        certificates.issue(1, List.of(HOST), _ -> List.of("b.test"));
+        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("matching a.test");
+
+        Files.writeString(certificates.hostFile(HOST), other.certify(List.of(HOST)));
+        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("not valid by authority.pem");
+
+        certificates.issue(1, List.of(HOST), List::of);
+        assertThat(certificates.renewed(HOST, inUse).links()).isNotEqualTo(inUse.links());
+    }
+
+    @Test
+    void theApisKeepTheirCertificateIfTheNextHasExpiredOrCannotBeRead() throws IOException {
+        Certificates certificates = new Certificates(folder);
+        Path doors = Files.writeString(folder.resolve("doors-" + HOST + ".pem"), other.certify(List.of(HOST)));
+        Certificates.OfHost inUse = certificates.ofHost(HOST);
+
+        Files.writeString(doors, other.certify(List.of(HOST), Authority.newKeys(), Duration.ofDays(-1)));
+        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("is not valid now");
+        Certificates.OfHost expired = certificates.ofHost(HOST);
+        assertThat(certificates.renewed(HOST, expired)).isEqualTo(expired);
+
+        Files.delete(doors);
+        Files.createSymbolicLink(doors, folder.resolve("gone"));
+        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("cannot read");
+    }
+
     @ParameterizedTest
     @CsvSource({"RSA, 2048, true", "EC, 384, true", "EC, 521, false", "Ed25519, 255, false", "RSASSA-PSS, 2048, false"})
     void aKindOfKeyThatLinksCannotUseIsRefusedForAHostAndNotForItsApis(String algorithm, int bits, boolean fitsLinks)
             throws IOException, GeneralSecurityException {
         KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
         generator.initialize(bits);
-        String pem = other.certify(List.of(HOST), generator.generateKeyPair());
+        String pem = other.certify(List.of(HOST), generator.generateKeyPair(), Duration.ofDays(1));
         Certificates certificates = new Certificates(folder);
         Files.writeString(folder.resolve("doors-" + HOST + ".pem"), pem);
         Files.writeString(certificates.hostFile(HOST), pem);

@@ -1,0 +1,41 @@
+package kestrel.runtime;
+
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import kestrel.platform.Address;
+import kestrel.platform.Tls;
+
+/** Dials an identity in memory, so that it is judged exactly as its peers would judge it. */
+public final class TrialHandshake {
+    private TrialHandshake() {}
+
+    /** Throws an {@link IllegalArgumentException} unless the identity is valid now, trusted, and names the host. */
+    public static void require(Tls.Pems pems, String host) {
+        TlsContext context = new TlsContext(new Tls(pems));
+        EmbeddedChannel listener = new EmbeddedChannel(context.accept(UnpooledByteBufAllocator.DEFAULT));
+        EmbeddedChannel dialler =
+                new EmbeddedChannel(context.dial(UnpooledByteBufAllocator.DEFAULT, new Address(host, 0)));
+        try {
+            while (!dialler.outboundMessages().isEmpty()) {
+                deliver(dialler, listener);
+                deliver(listener, dialler);
+            }
+        } catch (DecoderException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw new IllegalArgumentException(cause.getMessage(), e);
+        } finally {
+            dialler.finishAndReleaseAll();
+            listener.finishAndReleaseAll();
+        }
+    }
+
+    private static void deliver(EmbeddedChannel from, EmbeddedChannel to) {
+        for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
+            to.writeInbound(bytes);
+        }
+    }
+}

@@ -1,6 +1,7 @@
 package kestrel.cli.operate;
 
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -85,19 +86,25 @@ public final class KeyCommand {
                 throw new CommandException("a key named " + id + " has been issued before; choose another id");
             }
             Path file = file();
-            // The secret is saved first, so that no key can exist without it.
-            String secret = Credential.create(id, file).secret();
+            if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                    && file.toFile().length() == 0) {
+                // A run that was killed has left it.
+                ClusterFolder.deleteTree(file);
+            }
+            Credential made = Credential.generate(id);
             try {
+                // The secret is saved before the action is sent, so that no key can exist without it.
                 operate(
                         client,
                         new IssueKey(new Key(
                                 id,
-                                Key.hash(secret),
+                                Key.hash(made.secret()),
                                 access,
                                 terms.firstAccount(),
                                 terms.lastAccount(),
                                 terms.allowance(),
-                                false)));
+                                false)),
+                        () -> made.saveNew(file));
             } catch (ClientException e) {
                 if (e.wasDeclined() || e.reason() == Reason.FORBIDDEN) {
                     ClusterFolder.deleteTree(file);
@@ -110,15 +117,24 @@ public final class KeyCommand {
         @Override
         void goOn(BlockingClient client, Operation earlier) {
             Path file = file();
-            if (Files.notExists(file)
-                    || !((IssueKey) earlier)
-                            .key()
-                            .matches(Credential.readPrivate(file).secret())) {
+            if (!hasSecretOf(earlier)) {
                 throw new CommandException(
                         "an earlier run had begun to issue " + id + ", so its secret is not in " + file
                                 + " but in the file that that run named. If that is lost, revoke the key and choose another id");
             }
             System.out.println("its secret is in " + file);
+        }
+
+        @Override
+        boolean isUnprepared(BlockingClient client, Operation earlier) {
+            return client.venue().key(id) == null && !hasSecretOf(earlier);
+        }
+
+        private boolean hasSecretOf(Operation earlier) {
+            return file().toFile().length() > 0
+                    && ((IssueKey) earlier)
+                            .key()
+                            .matches(Credential.readPrivate(file()).secret());
         }
 
         private Path file() {

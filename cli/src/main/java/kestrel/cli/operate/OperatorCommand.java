@@ -68,18 +68,38 @@ abstract class OperatorCommand implements Runnable {
     /** For a command that does more than its action, once the action of an interrupted run has been finished. */
     void goOn(BlockingClient client, Operation earlier) {}
 
+    /** Whether an interrupted run never finished the preparation that comes before its action is sent. */
+    boolean isUnprepared(BlockingClient client, Operation earlier) {
+        return false;
+    }
+
     final void operate(BlockingClient client, Operation operation) {
+        operate(client, operation, () -> {});
+    }
+
+    /** The action is saved first, so that a rerun knows of whatever {@code prepare} has left. */
+    final void operate(BlockingClient client, Operation operation, Runnable prepare) {
         PendingAction action = new PendingAction(operation);
         saved = action.save(pendingFile);
+        try {
+            prepare.run();
+        } catch (CommandException e) {
+            PendingAction.forget(pendingFile);
+            throw e;
+        }
         System.out.println("done: " + operation.describe(decide(client, action).listing()));
     }
 
     private void finish(BlockingClient client, PendingAction earlier) {
+        if (isUnprepared(client, earlier.operation())) {
+            run(client);
+            return;
+        }
         Venue venue = decide(client, earlier);
         String action = earlier.operation().describe(venue.listing());
-        if (!isInForce(earlier.operation(), venue)) {
-            throw new CommandException("an earlier run that got no answer had done this (" + action
-                    + "), and it has been changed since. Nothing was done now; run it again to do it anew");
+        String doubt = Aftermath.doubt(earlier.operation(), venue);
+        if (!doubt.isEmpty()) {
+            throw new CommandException(action + ": " + doubt + ". Run the command again to do it anew");
         }
         System.out.println("done: " + action);
         goOn(client, earlier.operation());
@@ -95,15 +115,6 @@ abstract class OperatorCommand implements Runnable {
                 PendingAction.forget(pendingFile);
             }
             throw e;
-        }
-    }
-
-    private static boolean isInForce(Operation operation, Venue venue) {
-        try {
-            return operation.applyTo(venue).equals(venue);
-        } catch (Declined _) {
-            // As when what it adds is there already.
-            return true;
         }
     }
 

@@ -1,14 +1,11 @@
 package kestrel.cluster;
-import kestrel.runtime.TrialHandshake;
-import java.security.cert.CertificateException;
-import java.nio.file.LinkOption;
-
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.PublicKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.time.Instant;
@@ -20,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.platform.Tls;
 import kestrel.runtime.Pem;
+import kestrel.runtime.TrialHandshake;
 
 /** The TLS files among a cluster's credentials. */
 final class Certificates {

@@ -13,7 +13,7 @@ import kestrel.runtime.FolderDisk;
 public record Credential(String id, String secret) {
     private static final int SECRET_BYTES = 32;
 
-    static Credential generate(String id) {
+    public static Credential generate(String id) {
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         return new Credential(id, HexFormat.of().formatHex(secret));
@@ -40,16 +40,20 @@ public record Credential(String id, String secret) {
     /** Makes a secret, and saves it in a new file that only its owner can read. */
     public static Credential create(String id, Path file) {
         Credential made = generate(id);
+        made.saveNew(file);
+        return made;
+    }
+
+    public void saveNew(Path file) {
         try {
             Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
             FolderDisk.createFolders(folder, DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
             Files.createFile(file, DurableFiles.permitting(DurableFiles.PRIVATE));
-            DurableFiles.write(file, made.toml(), DurableFiles.PRIVATE);
+            DurableFiles.write(file, toml(), DurableFiles.PRIVATE);
             new FolderDisk(folder).syncFolder("");
         } catch (IOException e) {
             throw CommandException.cannot("create", file, e);
         }
-        return made;
     }
 
     String toml() {

@@ -19,6 +19,7 @@ import kestrel.cli.Invocation;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.input.OrderFile;
 import kestrel.cli.operate.PendingAction;
+import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
@@ -30,9 +31,14 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Key;
+import kestrel.protocol.PairState;
 import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.Remark;
+import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
 import kestrel.runtime.LoopThread;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,12 +125,67 @@ class OperatorCommandsTest {
         assertThat(fail(issue + scratch.resolve("second.toml"))).contains("its secret is not in");
     }
 
-    /** Runs a command, and returns the file in which it kept its action meanwhile. */
+    @Test
+    void aRerunDoesNotSayDoneOfWhatOnlyTheShardKnows() throws Exception {
+        succeed("pair add CALM --base=ETH --quote=USD --tick-size=1 --lot-size=1");
+        succeed("pair protect CALM --breaker-bps=100 --breaker-window-ms=1000 --breaker-pause-ms=1000");
+        int pair = Clients.with(
+                folder,
+                folder.operator(),
+                client -> Arguments.pair(client.venue().listing(), "CALM").id());
+
+        assertThat(rerunAfter("pair protect CALM --reference-price=100", new SetReference(pair, 100)))
+                .contains("may have moved the reference");
+        assertThat(rerunAfter("pair state CALM open", new SetPairState(pair, PairState.OPEN)))
+                .contains("may have paused the pair");
+        assertThat(succeed("pair protect CALM --reference-price=100")).startsWith("done");
+    }
+
+    @Test
+    void aRerunOfKeyIssueFailsIfTheKeyHasBeenRevoked() throws Exception {
+        Key key = new Key("brief2", Key.hash("secret"), Key.Access.READ, 1, 1);
+
+        assertThat(rerunAfter("key issue brief --access=read --accounts=1", new IssueKey(key), new RevokeKey(key.id())))
+                .contains("has been changed since");
+    }
+
+    @Test
+    void keyIssueThatWasKilledAsItSavedItsSecretStartsAgain() throws Exception {
+        String issue = "key issue early --access=read --accounts=1";
+        Path secret = folder.keyFile("early");
+        Files.createDirectories(secret.getParent());
+        Files.writeString(secret, "another's file");
+        Path pending = pendingFileOf(() -> fail(issue));
+        assertThat(secret).hasContent("another's file");
+        new PendingAction(new IssueKey(new Key("early", Key.hash("lost"), Key.Access.READ, 1, 1))).save(pending);
+        Files.writeString(secret, "");
+
+        succeed(issue);
+
+        succeed("balances --key=" + secret);
+    }
+
+    /** What a command fails with, if its earlier run was killed once funds had decided. */
+    private String rerunAfter(String command, Operation decided, Operation... since) throws Exception {
+        PendingAction unanswered = new PendingAction(decided);
+        unanswered.save(pendingFileOf(command));
+        Clients.run(folder, folder.operator(), client -> {
+            client.operate(unanswered.id(), decided);
+            List.of(since).forEach(client::operate);
+        });
+        return fail(command);
+    }
+
     private Path pendingFileOf(String command) throws IOException, InterruptedException {
+        return pendingFileOf(() -> succeed(command));
+    }
+
+    /** Runs a command, and returns the file in which it kept its action meanwhile. */
+    private Path pendingFileOf(Runnable command) throws IOException, InterruptedException {
         Path pending = Files.createDirectories(folder.path().resolve("pending"));
         try (WatchService watcher = pending.getFileSystem().newWatchService()) {
             pending.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
-            succeed(command);
+            command.run();
             return pending.resolve((Path) watcher.take().pollEvents().getFirst().context());
         }
     }

@@ -142,9 +142,15 @@ final class Attachment {
         return fence;
     }
 
-    /** A client that acts for itself has now heard. Each attach tells again of a fence that stands. */
+    /**
+     * A client that acts for itself has now heard. Each attach tells again of a fence that stands. The count of firings only rises
+     * until this client sends the lift, so the same count is no news.
+     */
     void onFenced(Reply.Fenced fenced, @Nullable Proxy proxy) {
-        if (fence != null && !fence.isLifted() && fence.told.firings() == fenced.firings()) {
+        if (fence != null && fenced.epoch() < fence.told.epoch()) {
+            return;
+        }
+        if (fence != null && fence.told.firings() == fenced.firings()) {
             fence.told = fenced;
             return;
         }
@@ -230,8 +236,9 @@ final class Attachment {
     /** Funds lets orders through once the fence is lifted, so that waits until the timers which guard them run again. */
     private void passFence(Fence heard, Timers.Guard guard, Dialer gateway, Encoder out) {
         if (heard.told.epoch() != epoch) {
-            // After another attach, funds tells of the fence again.
-            fence = null;
+            // Funds tells of a fence that stands before it confirms an attach. Later requests would meet it if they
+            // left sooner.
+            fence = attaching ? heard : null;
         } else if (guard == Timers.Guard.MISSING) {
             // Cancels must not wait for long. The orders among them are refused.
             heard.lift();

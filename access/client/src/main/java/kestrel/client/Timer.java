@@ -42,6 +42,7 @@ final class Timer {
     /** Whether the firm has answered a question since the timer was last seen running. */
     private boolean mayRestart;
 
+    /** Whether the last call failed. One from before a fence may have timed out in the silence, and does not count. */
     private boolean isRefused;
     /** How many fences the session has heard of, and how many of them before a call that found the timer running. */
     private long fences;
@@ -100,6 +101,7 @@ final class Timer {
     void onFenced() {
         fences++;
         renewal = null;
+        isRefused = false;
         wake();
     }
 
@@ -202,7 +204,7 @@ final class Timer {
         Timers.Asked asked = owner.ask(step, account, name, generation(), millis, waitsForRate, askedNanos);
         return new Timers.Asked(
                 asked.callId(), asked.generation(), asked.answer().whenComplete((state, failure) -> {
-                    isRefused = failure != null;
+                    isRefused = failure != null && fencesBefore == fences;
                     if (failure == null) {
                         learn(state, fencesBefore);
                     }

@@ -89,6 +89,7 @@ final class FakeVenue {
     long lastAllowedAccount = Long.MAX_VALUE;
 
     final List<AccountCall.Timer> timerCalls = new ArrayList<>();
+    boolean timersSilent;
     int unreadNotes;
 
     private final Map<SessionId, Session> sessions = new HashMap<>();
@@ -150,6 +151,9 @@ final class FakeVenue {
         unreadNotes += call instanceof Call.Unread ? 1 : 0;
         if (call instanceof Call.Hangup || call instanceof Call.Unread) {
             hangups++;
+            return List.of();
+        }
+        if (timersSilent && call instanceof AccountCall.Timer) {
             return List.of();
         }
         if (call instanceof Call.LiftFence lift) {

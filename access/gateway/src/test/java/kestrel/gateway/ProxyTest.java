@@ -31,6 +31,57 @@ class ProxyTest {
     }
 
     @Test
+    void anOrderSentAfterHearingOfAFiringWaitsForAnAttachThatIsUnderWay() {
+        Rig.User user = rig.connect(Rig.optionsFor(0).takeOver(SESSION).accounts(Accounts.none()));
+        user.get(user.client.cancelOnDisconnect(1, 0, Duration.ofHours(1)));
+        rig.run(50);
+        fireWhileTimersAreSlow();
+        attachAgainSlowly(() -> user.send(buy(1, 1, 0)));
+        user.finish();
+
+        assertThat(user.story()).containsExactly("1 accepted");
+    }
+
+    @Test
+    void soDoesTheOrderOfAFirmThatHasHeard() {
+        Door door = new Door();
+        fire();
+        door.answer();
+        attachAgainSlowly(() -> door.user.send(buy(1, 1, 0)));
+        door.user.finish();
+
+        assertThat(door.user.story()).containsExactly("1 accepted");
+    }
+
+    @Test
+    void aFurtherFiringDuringThatAttachStillStopsTheOrder() {
+        Door door = new Door();
+        fire();
+        door.answer();
+        rig.venue.fence(SESSION);
+        attachAgainSlowly(() -> door.user.send(buy(1, 1, 0)));
+        door.user.finish();
+
+        assertThat(door.user.story()).containsExactly("1 " + FIRED);
+    }
+
+    @Test
+    void aRenewalThatTimedOutBeforeTheFiringWasHeardOfRefusesNoOrder() {
+        Rig.User user = rig.connect(
+                Rig.optionsFor(0).takeOver(SESSION).accounts(Accounts.none()).callTimeout(Duration.ofMillis(500)));
+        user.get(user.client.cancelOnDisconnect(1, 0, Duration.ofMillis(400)));
+        rig.venue.timersSilent = true;
+        rig.run(1000);
+        fireWhileTimersAreSlow();
+        user.send(buy(1, 1, 0));
+        rig.run(50);
+        rig.venue.timersSilent = false;
+        user.finish();
+
+        assertThat(user.story()).containsExactly("1 accepted");
+    }
+
+    @Test
     void ordersMeetTheFenceUntilTheFirmHasHeardOfTheFiringAndOfTheirRefusals() {
         Door door = new Door();
         fire();
@@ -144,6 +195,21 @@ class ProxyTest {
         later.send(buy(2, 1, 0));
         later.finish();
         assertThat(later.story()).contains("1 accepted");
+    }
+
+    private void fireWhileTimersAreSlow() {
+        rig.venue.timersSilent = true;
+        fire();
+    }
+
+    private void attachAgainSlowly(Runnable meanwhile) {
+        rig.backends[0].repliesHeld = true;
+        rig.backends[0].changeLeader();
+        rig.venue.timersSilent = false;
+        rig.run(50);
+        meanwhile.run();
+        rig.run(50);
+        rig.backends[0].repliesHeld = false;
     }
 
     private void fire() {

@@ -20,6 +20,7 @@ import kestrel.platform.Address;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
@@ -116,7 +117,15 @@ final class Picture {
         for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
             boolean paused = pauses.contains(pair.name());
             out.object().text("name", pair.name()).flag("paused", paused);
-            out.word("state", paused ? Phase.BREAKER.shown(pair.state()) : pair.state());
+            PairState ifPaused = Phase.BREAKER.shown(pair.state());
+            if (!paused
+                    && ifPaused != pair.state()
+                    && pair.protection().breaker().isOn()
+                    && !isServed(pair.shard())) {
+                out.text("state", "unknown");
+            } else {
+                out.word("state", paused ? ifPaused : pair.state());
+            }
             out.number("shard", pair.shard()).endObject();
         }
         out.endArray().name("frozen").array();
@@ -219,6 +228,11 @@ final class Picture {
             }
             out.endArray();
         });
+    }
+
+    private boolean isServed(int shard) {
+        return furthest(ServiceNames.shard(shard), venue.placement().twins().get(shard))
+                .isPresent();
     }
 
     private Optional<String> furthest(String service, List<String> twins) {

@@ -35,17 +35,18 @@ function outage(state) {
 
 function standbyTrouble({standby}) {
   if (!standby) return false;
-  if (!standby.attached) return 'Trading goes on, but the standby site is detached, and cannot be promoted';
-  if (standby.lag_ms >= 1000) return `Trading goes on, but transfers wait for the standby site, which is ${count(standby.lag_ms)} ms behind`;
-  if (!standby.ready) return 'Trading goes on, but the standby site is not ready: see kestrel standby status';
-  return !standby.witness_reached && 'Trading goes on, but the witness is out of reach, so losing the standby site would stop it';
+  if (!standby.attached) return 'the standby site is detached, and cannot be promoted';
+  const waiting = standby.lag_ms >= 1000;
+  if (!standby.ready) return `the standby site is not ready${waiting ? ', and transfers wait for it' : ''}: see kestrel standby status`;
+  if (waiting) return `transfers wait for the standby site, which is ${count(standby.lag_ms)} ms behind`;
+  return !standby.witness_reached && 'the witness is out of reach, so losing the standby site would stop trading';
 }
 
 /** What trading could go on in spite of. */
 function weakness(state) {
   const those = test => state.processes.filter(process => test(process) && !isBeingAdded(process, state));
   if (!isSettling(state)) return 'Trading goes on, but nothing is being settled';
-  if (standbyTrouble(state)) return standbyTrouble(state);
+  if (standbyTrouble(state)) return `Trading goes on, but ${standbyTrouble(state)}`;
   const away = those(process => process.state !== 'live');
   if (away.length) return `Trading goes on without ${names(away)}`;
   const sick = those(process => process.sick);
@@ -70,7 +71,8 @@ export function verdict(state) {
       : closed.length > 0 && !open && `Nothing trades: every pair is ${closed.map(each => PAIR_WORDS[each]).join(' or ')}`,
     outage(state),
   ].filter(Boolean);
-  if (stoppages.length) return ['bad', [...stoppages, ...isSettling(state) ? [] : ['Nothing is being settled']].join('. ')];
+  const besides = [!isSettling(state) && 'Nothing is being settled', standbyTrouble(state) && `Also, ${standbyTrouble(state)}`].filter(Boolean);
+  if (stoppages.length) return ['bad', [...stoppages, ...besides].join('. ')];
   const trouble = weakness(state);
   if (trouble) return ['warn', closed.length ? `Only ${some}. ${trouble}` : trouble];
   const standby = state.standby ? `, with the standby site ${count(state.standby.lag_ms)} ms behind` : '';

@@ -5,7 +5,9 @@ import {count, plural} from './format.js';
 const MOST_NAMED = 30;
 const MOST_SINGLE_CHANGES = 3;
 
-export const PAIR_WORDS = {open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted'};
+export const PAIR_WORDS = {
+  open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted', unknown: 'out of sight, and may be paused',
+};
 
 export const pairsIn = (state, wanted) => state.pairs.filter(pair => pair.state === wanted).map(pair => pair.name);
 

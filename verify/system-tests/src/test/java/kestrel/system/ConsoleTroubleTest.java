@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import kestrel.cli.Invocation;
+import kestrel.cli.input.OrderFile;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Credential;
 import kestrel.cluster.ailment.Ailment;
@@ -171,6 +172,54 @@ class ConsoleTroubleTest {
             assertThat(browser.run("""
                     return [...document.querySelectorAll('#assets, #market, #holdings')]
                         .filter(panel => panel.scrollWidth > panel.clientWidth).map(panel => panel.id).join()""")).isEqualTo("");
+        }
+    }
+
+    @Test
+    void aStoppedStandbyIsCalledNotReadyEvenInAHalt() {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.succeed("up");
+            watch(cluster);
+            browser.await("#verdict.good", "All 9 processes are live");
+            String stopped = "state.standby = {attached: true, ready: false, lag_ms: 9000, witness_reached: true}";
+
+            assertThat(verdictWith(stopped)).contains("the standby site is not ready, and transfers wait");
+            assertThat(verdictWith(stopped + "; state.halted = true")).contains("halted", "standby site is not ready");
+        }
+    }
+
+    @Test
+    void aPausedPairIsNotCalledOpenWhenItsShardDiesAndALongLabelBreaksNoPrice() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            cluster.succeed(
+                    "pair protect",
+                    "BTC-USD",
+                    "--breaker-bps=100",
+                    "--breaker-window-ms=60000",
+                    "--breaker-pause-ms=600000",
+                    "--reference-price=1000");
+            Path orders = Files.writeString(dir.resolve("jump.csv"), OrderFile.COLUMNS + """
+                    ,text_id
+                    0,1,new,1,BTC-USD,sell,limit,gtc,64999,0.01,,%s
+                    0,2,new,1,BTC-USD,buy,limit,gtc,64999,0.01,,
+                    """.formatted("W".repeat(48)));
+            cluster.succeed("send", "--file=" + orders);
+            browser.resize(1280, 900);
+            watch(cluster);
+            browser.await("#restrictions", "Paused by the breaker: BTC-USD");
+            browser.enter("#account", "1");
+            browser.await("#holdings", "64,999");
+            browser.photograph("long-label");
+            assertThat(browser.run("""
+                    const lines = document.createRange();
+                    lines.selectNodeContents([...document.querySelectorAll('#holdings td')].find(cell => cell.innerText === '64,999'));
+                    return lines.getClientRects().length""")).isEqualTo(1L);
+
+            cluster.handle.processes().kill(MATCHING);
+
+            browser.await("#changes", "BTC-USD is out of sight, and may be paused");
+            assertThat(browser.text("#changes")).doesNotContain("BTC-USD is open");
         }
     }
 

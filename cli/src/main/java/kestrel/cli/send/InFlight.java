@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,10 @@ final class InFlight {
 
         private long serial;
         int refusals;
+
+        @Nullable
+        Reason lastRefusal;
+
         long retryNanos;
         private @Nullable Entry sameKey;
 
@@ -36,6 +43,7 @@ final class InFlight {
 
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
+    private final IntUnaryOperator quoteAssetOf;
     private final List<Entry> entries = new ArrayList<>();
     private final ArrayDeque<Entry> free = new ArrayDeque<>();
     /** The orders and replaces that nothing has superseded yet. */
@@ -49,6 +57,30 @@ final class InFlight {
 
     private int massCancelsInFlight;
     private long lastSerial;
+
+    /** @param quoteAssetOf for each pair */
+    InFlight(IntUnaryOperator quoteAssetOf) {
+        this.quoteAssetOf = quoteAssetOf;
+    }
+
+    /** A protect that is meant to guard the levels of this request, and that funds has yet to accept. */
+    @Nullable
+    Entry awaitedProtect(Request request) {
+        if (!request.placesLevels()) {
+            return null;
+        }
+        Entry ofPair = unaccepted(request.account, protection(request.pair, false));
+        return ofPair != null ? ofPair : unaccepted(request.account, protection(request.pair, true));
+    }
+
+    private @Nullable Entry unaccepted(long account, long subject) {
+        for (Entry entry = orders.get(key(account, subject)); entry != null; entry = entry.sameKey) {
+            if (!entry.accepted && entry.request.account == account && subject(entry.request) == subject) {
+                return entry;
+            }
+        }
+        return null;
+    }
 
     /** Whether a retry would come after something that was meant to act on it, or would act on a later order. */
     boolean isSuperseded(Entry entry) {
@@ -98,7 +130,7 @@ final class InFlight {
                     request,
                     other -> other.superseded = other.request.account == request.account
                             && subject(other.request) == subject(request)
-                            && other.request.pair == request.pair);
+                            && (other.request.pair == request.pair || request.action == Action.PROTECT));
         }
         if (massCancelsInFlight > 0 && (request.action == Action.NEW || request.placesLevels())) {
             lastOrders.put(new Scope(request.account, request.pair), entry.serial);
@@ -130,16 +162,25 @@ final class InFlight {
         }
     }
 
-    private static long key(Request request) {
-        return (request.account * MIXER + subject(request)) * MIXER;
+    private long key(Request request) {
+        return key(request.account, subject(request));
     }
 
-    /** What a later request must act on to supersede this one: its order, its pair's ladder, or that ladder's protection. */
-    private static long subject(Request request) {
+    private static long key(long account, long subject) {
+        return (account * MIXER + subject) * MIXER;
+    }
+
+    /** What a later request must act on to supersede this one: its order, its pair's ladder, or a protection. */
+    private long subject(Request request) {
         return switch (request.action) {
             case QUOTE -> Quotes.ladderId(request.pair);
-            case PROTECT -> Long.MIN_VALUE + request.pair;
+            case PROTECT -> protection(request.pair, request.get(OrderField.BY_VALUE) != 0);
             default -> request.order();
         };
+    }
+
+    /** A limit by value belongs to the quote asset, and works beside each pair's own. */
+    private long protection(int pair, boolean byValue) {
+        return Long.MIN_VALUE + (byValue ? 2L * quoteAssetOf.applyAsInt(pair) + 1 : 2L * pair);
     }
 }

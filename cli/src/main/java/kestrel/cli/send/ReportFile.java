@@ -62,11 +62,12 @@ final class ReportFile implements AutoCloseable {
     }
 
     /** For a row that was rejected before it could be sent. */
-    void writeRejection(long timeMicros, OrderRow row) {
-        rejection.start(Event.REJECTED, row.request.account, row.request.clientOrderId, row.request.pair);
-        rejection.reason = row.rejection;
+    void writeDenial(long timeMicros, OrderRow row, Reason reason) {
+        Event event = reason.retryable() ? Event.REFUSED : Event.REJECTED;
+        rejection.start(event, row.request.account, row.request.clientOrderId, row.request.pair);
+        rejection.reason = reason;
         rejection.side = row.request.action == Action.NEW ? row.request.side : null;
-        if (row.rejection == Reason.UNKNOWN_PAIR) {
+        if (reason == Reason.UNKNOWN_PAIR) {
             withRoom().addUnlisted(timeMicros, rejection, row.unknownPair);
         } else {
             rejection.price = row.request.price;

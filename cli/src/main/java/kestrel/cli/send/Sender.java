@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -27,7 +28,9 @@ import kestrel.platform.Platform;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PhaseChange;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
@@ -52,7 +55,7 @@ final class Sender implements Agent {
     private final ReportFilter filter;
     private final ClientGroup group;
     private final List<Client> clients = new ArrayList<>();
-    private final InFlight inFlight = new InFlight();
+    private final InFlight inFlight;
     private final PriorityQueue<InFlight.Entry> retries =
             new PriorityQueue<>(Comparator.<InFlight.Entry>comparingLong(entry -> entry.retryNanos)
                     .thenComparingLong(entry -> entry.request.number));
@@ -97,6 +100,7 @@ final class Sender implements Agent {
         this.listing = listing;
         this.spool = spool;
         this.reports = reports;
+        inFlight = new InFlight(pair -> listing.pairs().get(pair).quote());
         filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
         gaps = new GapMeter(listing.pairs().size());
         progress = showsProgress ? new Progress("requests sent", spool.rows()) : null;
@@ -154,8 +158,9 @@ final class Sender implements Agent {
                 return IDLE;
             }
             if (row.rejection != null) {
-                rejectUnsent(nowNanos);
-            } else if (!offerRow(intendedNanos)) {
+                summary.rejected();
+                writeUnsent(row.rejection, nowNanos);
+            } else if (!offerRow(intendedNanos, nowNanos)) {
                 return IDLE;
             }
             sendLag.record(nowNanos - intendedNanos);
@@ -165,16 +170,24 @@ final class Sender implements Agent {
         return nowNanos;
     }
 
-    private boolean offerRow(long intendedNanos) {
+    /** A quote waits for the answer to its protect. It shares a refusal, so that the other rows can go on. */
+    private boolean offerRow(long intendedNanos, long nowNanos) {
         Request request = row.request;
         if (!request.isPlain()) {
             long intendedWallMicros = platform.wallMicros() - (platform.nanos() - intendedNanos) / 1000;
             request = timed.copyFrom(request).with(clock.onWallClock(row, intendedWallMicros));
         }
-        if (!clientOf(request).offer(request, inFlight.nextTag())) {
+        int tag = inFlight.nextTag();
+        InFlight.Entry protect = inFlight.awaitedProtect(request);
+        Reason refusal = protect == null ? null : protect.lastRefusal;
+        if (refusal == null && (protect != null || !clientOf(request).offer(request, tag))) {
             return false;
         }
         inFlight.add(request, intendedNanos);
+        if (refusal != null) {
+            writeUnsent(refusal, nowNanos);
+            onRefused(inFlight.get(tag), refusal, nowNanos);
+        }
         if (takesPairSeq(request)) {
             gaps.sent(request.pair, intendedNanos);
             filter.sent(request.pair);
@@ -186,11 +199,10 @@ final class Sender implements Agent {
         return request.action != Action.MASS_CANCEL;
     }
 
-    private void rejectUnsent(long nowNanos) {
-        summary.rejected();
+    private void writeUnsent(Reason reason, long nowNanos) {
         if (reports != null) {
             eventMicros = Math.max(eventMicros, clock.micros(nowNanos));
-            reports.writeRejection(eventMicros, row);
+            reports.writeDenial(eventMicros, row, reason);
         }
     }
 
@@ -202,6 +214,10 @@ final class Sender implements Agent {
             }
             if (inFlight.isSuperseded(entry)) {
                 drop(entry, nowNanos);
+            } else if (inFlight.awaitedProtect(entry.request) != null) {
+                retries.remove().retryNanos = nowNanos + FIRST_RETRY_NANOS;
+                retries.add(entry);
+                continue;
             } else if (!clientOf(entry.request).offer(entry.request, entry.tag)) {
                 return IDLE;
             }
@@ -249,12 +265,7 @@ final class Sender implements Agent {
                 summary.accepted(entry.request.action == Action.CANCEL, nowNanos - entry.intendedNanos);
                 lastAdvanceNanos = nowNanos;
             }
-            case REFUSED -> {
-                summary.refused++;
-                lastRefusal = report.reasonText();
-                entry.retryNanos = nowNanos + (FIRST_RETRY_NANOS << Math.min(entry.refusals++, MAX_RETRY_DOUBLINGS));
-                retries.add(entry);
-            }
+            case REFUSED -> onRefused(entry, Objects.requireNonNull(report.reason), nowNanos);
             case REJECTED -> {
                 summary.rejected();
                 drop(entry, nowNanos);
@@ -264,6 +275,14 @@ final class Sender implements Agent {
                 drop(entry, nowNanos);
             }
         }
+    }
+
+    private void onRefused(InFlight.Entry entry, Reason reason, long nowNanos) {
+        summary.refused++;
+        lastRefusal = Words.of(reason);
+        entry.lastRefusal = reason;
+        entry.retryNanos = nowNanos + (FIRST_RETRY_NANOS << Math.min(entry.refusals++, MAX_RETRY_DOUBLINGS));
+        retries.add(entry);
     }
 
     private void onFirstResult(InFlight.Entry entry, long nowNanos) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which refused requests {@code send} may still retry. */
 class InFlightTest {
-    private final InFlight inFlight = new InFlight();
+    private final InFlight inFlight = new InFlight(pair -> pair / 2);
 
     @Test
     void onlyAnOrdersLatestReplaceIsRetried() {
@@ -35,6 +36,44 @@ class InFlightTest {
                         new Request().massCancel(2, 4, Request.ALL_PAIRS),
                         order(5, 1)))
                 .containsExactly(1L, 4L, 5L);
+    }
+
+    @Test
+    void aProtectIsSupersededOnlyByOneOfItsKind() {
+        assertThat(retried(protect(1, 0), byValue(2, 0), quote(3, 0))).containsExactly(1L, 2L, 3L);
+        assertThat(retried(byValue(1, 0), protect(2, 0), protect(3, 1), protect(4, 0)))
+                .containsExactly(1L, 3L, 4L);
+    }
+
+    @Test
+    void aLimitByValueIsSupersededOnAnyPairOfItsQuoteAsset() {
+        assertThat(retried(byValue(1, 0), byValue(2, 1), byValue(3, 2))).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void aQuoteWaitsUntilTheProtectsThatGuardItAreAccepted() {
+        inFlight.add(protect(1, 0), 0);
+        inFlight.add(byValue(2, 1), 0);
+
+        assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(0));
+        assertThat(inFlight.awaitedProtect(quote(3, 2))).isNull();
+        assertThat(inFlight.awaitedProtect(new Request().quote(1, 3, 0, Ladder.builder().build()))).isNull();
+        inFlight.get(0).accepted = true;
+        assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(1));
+        inFlight.get(1).accepted = true;
+        assertThat(inFlight.awaitedProtect(quote(3, 0))).isNull();
+    }
+
+    private static Request protect(long id, int pair) {
+        return new Request().protect(1, id, pair, 5, 1000);
+    }
+
+    private static Request byValue(long id, int pair) {
+        return new Request().protectByValue(1, id, pair, 500, 1000);
+    }
+
+    private static Request quote(long id, int pair) {
+        return new Request().quote(1, id, pair, Ladder.builder().bid(1, 1).build());
     }
 
     private List<Long> retried(Request... file) {

@@ -38,7 +38,7 @@ class ReportFileTest {
                 if (id % 1001 == 0) {
                     unlisted.request.limit(7, id, 0, Side.SELL, TimeInForce.GTC, 5, 5);
                     unlisted.unknownPair = "X" + id;
-                    reports.writeRejection(id, unlisted);
+                    reports.writeDenial(id, unlisted, Reason.UNKNOWN_PAIR);
                 } else {
                     reports.write(id, done(id));
                 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -58,7 +59,7 @@ final class FreshStart {
     /** What {@link #prepare} has found, until it is applied. */
     private @Nullable Found found;
 
-    private record Found(ReportCursor present, List<AccountOrders> pages) {}
+    private record Found(ReportCursor present, List<AccountOrders> pages, Set<QuotedPairs.Key> ladders) {}
 
     FreshStart(SessionContext context, DoorThread thread, Logon logon) {
         this.context = context;
@@ -92,7 +93,7 @@ final class FreshStart {
                 .limit(OrderListing.FEW_ACCOUNTS + 1)
                 .toList();
         if (accounts.isEmpty()) {
-            found = new Found(new ReportCursor(context.markets().listing().shards()), List.of());
+            found = new Found(new ReportCursor(context.markets().listing().shards()), List.of(), Set.of());
             sequel.run();
             return;
         }
@@ -173,6 +174,8 @@ final class FreshStart {
         for (AccountOrders page : start.pages) {
             page.rows().forEach(order -> store.orders.putListed(order, positionOf(order, page.cursor())));
         }
+        store.quoted.doubt(_ -> true);
+        store.quoted.onListed(start.ladders, logon.accounts());
         store.startAfresh(logon.accounts(), from, unreported);
     }
 
@@ -203,7 +206,7 @@ final class FreshStart {
             this.store = store;
             this.sequel = sequel;
             present = client.cursor();
-            listing = new OrderListing(client, this::isFollowed);
+            listing = new OrderListing(client, store.quoted, this::isFollowed);
         }
 
         void start(List<Long> accounts) {
@@ -234,7 +237,7 @@ final class FreshStart {
                     context.turnAway(NOT_NOW);
                 } else if (logon.isDropCopy() && !atOnce) {
                     listing.abandon();
-                    listing = new OrderListing(client, this::isFollowed);
+                    listing = new OrderListing(client, store.quoted, this::isFollowed);
                     await(listing.atOnce(logon.accounts()));
                     watch(0, pauses + 1, true);
                 } else {
@@ -249,7 +252,7 @@ final class FreshStart {
                 return;
             }
             context.learn(client.markets());
-            found = new Found(present, listing.pages);
+            found = new Found(present, listing.pages, listing.ladders);
             keepRoom();
             sequel.run();
         }

@@ -30,7 +30,8 @@ final class GapRepair {
     private static final class Attempt {
         final Map<OrderTable.Id, OpenOrder> listed = new HashMap<>();
         final Set<OrderTable.Id> touched = new HashSet<>();
-        long sentMark;
+        final Set<QuotedPairs.Key> ladders = new HashSet<>();
+        Runnable dropDecided = () -> {};
         boolean listing;
     }
 
@@ -51,6 +52,7 @@ final class GapRepair {
         store.setTableState(TableState.GAP);
         orders.doubtTerms();
         store.quoted.assumeOwn();
+        store.quoted.doubt(_ -> true);
         // A gap in each shard comes at once, and needs only one repair.
         if (attempt == null || attempt.listing) {
             start();
@@ -65,11 +67,12 @@ final class GapRepair {
         }
         Client client = venue.client();
         Attempt next = new Attempt();
-        next.sentMark = store.sent.mark();
+        next.dropDecided = store.markSent(logon.accounts());
         attempt = next;
         step(next, client.sync(), () -> {
             next.listing = true;
             CompletableFuture<Void> listed = client.listOrders(order -> {
+                store.quoted.collect(order, next.ladders);
                 if (logon.accounts().contains(order.account())
                         && !order.level()
                         && next.listed.size() <= OrderTable.MAX_ORDERS) {
@@ -110,7 +113,8 @@ final class GapRepair {
                 update(order);
             }
         });
-        store.sent.dropDecidedBy(done.sentMark, logon.accounts());
+        done.dropDecided.run();
+        store.quoted.onListed(done.ladders, logon.accounts());
         if (store.tableState().isGap()) {
             store.send(StatusMessages.news(
                     StatusMessages.GAP_CLOSED, "every fill has been sent; ask for the status of open orders"));

@@ -249,7 +249,7 @@ final class MessageStore {
         return sendersEnd;
     }
 
-    /** Those of its present accounts with orders of this session that are open, or have not had their first report. */
+    /** Those of its present accounts with orders or ladders of this session that are open, or have not had their first report. */
     Set<Long> accountsInUse() {
         Set<Long> inUse = accountsEverInUse();
         inUse.removeIf(account -> !accounts.contains(account));
@@ -260,8 +260,18 @@ final class MessageStore {
     Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
         inUse.addAll(sent.accounts());
-        inUse.addAll(quoted.accounts());
+        inUse.addAll(quoted.accountsInUse());
         return inUse;
+    }
+
+    /** Run the result once all that funds has accepted by now has been reported. It forgets what never arrived, or has ended unseen. */
+    Runnable markSent(Accounts followed) {
+        long ofOrders = sent.mark();
+        long ofQuotes = quoted.mark();
+        return () -> {
+            sent.dropDecidedBy(ofOrders, followed);
+            quoted.dropDecidedBy(ofQuotes, followed);
+        };
     }
 
     /** The {@link kestrel.protocol.OrderField#ORIGIN} of every copy of this incoming message. None is read before the Logon's reply is durable. */
@@ -330,6 +340,7 @@ final class MessageStore {
         cursor = from;
         tableState = TableState.EXACT;
         sent.removeAllOf(wanted);
+        quoted.dropDecidedBy(quoted.mark(), wanted);
         quoted.assumeOwn();
         Arrays.setAll(reportsFrom, unreported::position);
         Arrays.fill(startedAt, NOWHERE);
@@ -343,6 +354,7 @@ final class MessageStore {
     boolean changeAccounts(Accounts wanted) {
         Set<Long> before = accountsInUse();
         accounts = wanted;
+        quoted.doubt(key -> !wanted.contains(key.account()));
         Set<Long> after = accountsInUse();
         if (tableState == TableState.EXACT && !before.containsAll(after)) {
             tableState = TableState.OLD_ROWS;

@@ -255,7 +255,7 @@ final class OrderEntry {
     }
 
     private void onPartAnswered(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial) {
-        quotes.onAnswer(part, denial);
+        quotes.onAnswer(part, denial, store.quoted);
         finishIfAnswered(ticket, quotes);
     }
 

@@ -1,7 +1,9 @@
 package kestrel.fix;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -16,12 +18,15 @@ final class OrderListing {
     static final int FEW_ACCOUNTS = 8;
 
     final List<AccountOrders> pages = new ArrayList<>();
+    final Set<QuotedPairs.Key> ladders = new HashSet<>();
     private final Client client;
+    private final QuotedPairs quoted;
     private final Predicate<OpenOrder> isFollowed;
     private int listed;
     private boolean abandoned;
 
-    OrderListing(Client client, Predicate<OpenOrder> isFollowed) {
+    OrderListing(Client client, QuotedPairs quoted, Predicate<OpenOrder> isFollowed) {
+        this.quoted = quoted;
         this.client = client;
         // A level's reports need no row.
         this.isFollowed = isFollowed.and(order -> !order.level());
@@ -60,6 +65,7 @@ final class OrderListing {
         if (abandoned) {
             throw new CancellationException();
         }
+        page.rows().forEach(order -> quoted.collect(order, ladders));
         List<OpenOrder> followed = isTooLong()
                 ? List.of()
                 : page.rows().stream().filter(isFollowed).toList();

@@ -2,6 +2,7 @@ package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.BitSet;
 import java.util.List;
 import kestrel.client.Markets;
 import kestrel.fix.QuoteMessage.Part;
@@ -25,13 +26,13 @@ final class QuoteEntry {
     private final Ticket ticket;
     private final List<Part> parts;
     private final @Nullable Reason[] denials;
-    private int unanswered;
+    private final BitSet unanswered = new BitSet();
 
     private QuoteEntry(Ticket ticket, List<Part> parts) {
         this.ticket = ticket;
         this.parts = parts;
         denials = new Reason[parts.size()];
-        unanswered = parts.size();
+        unanswered.set(0, parts.size());
     }
 
     /** @param protectUntil after when funds may have forgotten an earlier copy's protect, or zero */
@@ -70,36 +71,44 @@ final class QuoteEntry {
     void noteIn(QuotedPairs quoted) {
         for (Part part : parts) {
             Request quote = part.request();
-            if (quote.placesLevels() && !quoted.add(quote.account, quote.pair)) {
+            if (quote.placesLevels() && !quoted.add(quote)) {
                 Quotes.fail(quote, Reason.TOO_MANY_ORDERS);
             }
         }
     }
 
     boolean isAnswered() {
-        return unanswered == 0;
+        return unanswered.isEmpty();
     }
 
-    void onAnswer(Request answered, @Nullable Reason denial) {
-        unanswered--;
-        for (int i = 0; denial != null && i < denials.length; i++) {
+    void onAnswer(Request answered, @Nullable Reason denial, QuotedPairs quoted) {
+        for (int i = unanswered.nextSetBit(0); i >= 0; i = unanswered.nextSetBit(i + 1)) {
             Request request = parts.get(i).request();
             if (request.pair == answered.pair && request.action == answered.action) {
+                unanswered.clear(i);
                 denials[i] = denial;
+                if (request.placesLevels()) {
+                    quoted.onDecided(request, denial == null);
+                }
+                return;
             }
         }
     }
 
     void tell(MessageStore store) {
-        int denied = 0;
+        Reason ofQuote = null;
+        boolean anyTaken = false;
         for (int i = 0; i < denials.length; i++) {
             Reason denial = denials[i];
             if (denial != null) {
-                denied++;
                 store.send(QuoteReports.denial(ticket, parts.get(i), denial));
             }
+            // A protect that is taken changes no price.
+            if (parts.get(i).request().action == Action.QUOTE) {
+                ofQuote = denial;
+                anyTaken |= denial == null;
+            }
         }
-        store.send(QuoteReports.acknowledgement(
-                ticket, denied > 0 && denied == denials.length ? denials[denied - 1] : null));
+        store.send(QuoteReports.acknowledgement(ticket, anyTaken ? null : ofQuote));
     }
 }

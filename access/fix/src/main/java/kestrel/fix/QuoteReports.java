@@ -40,6 +40,9 @@ final class QuoteReports {
     private int removedPair;
     private long removedPairSeq;
 
+    /** The levels that the quote whose events are coming leaves standing. */
+    private int standing;
+
     QuoteReports(SessionContext context, MessageStore store, boolean dropCopy) {
         this.context = context;
         this.store = store;
@@ -79,6 +82,11 @@ final class QuoteReports {
             isOwn = store.quoted.has(event.account, event.pair) || request.isPull();
             isOwn = isOwn && !dropCopy && (event.own || store.isOwn(request, false));
         }
+        if (event.level && event.event == Event.RESTING) {
+            standing++;
+        } else if (event.level && event.event == Event.DONE && (request == null || request.action != Action.QUOTE)) {
+            store.quoted.onLevelEnded(event.account, event.pair, event.removal != null);
+        }
         if (!event.level && request != null) {
             onRequestDone(event, request, isOwn);
         } else if (isTold(event, isOwn) && event.removal != null) {
@@ -106,8 +114,10 @@ final class QuoteReports {
             tell(done, 0, REMOVED, "replaced", "");
         }
         if (hasActed) {
-            store.quoted.setOwn(done.account, done.pair, isOwn && request.placesLevels());
+            store.quoted.onReplaced(done.account, done.pair, isOwn && request.placesLevels(), standing);
         }
+        store.quoted.onReported(request);
+        standing = 0;
     }
 
     private void onRemoved(Report event) {

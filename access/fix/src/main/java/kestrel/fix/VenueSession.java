@@ -356,11 +356,11 @@ final class VenueSession implements ReportListener {
     private void catchUp() {
         repair.start();
         CompletableFuture<Boolean> synced = client().sync().handle((_, failure) -> failure == null);
-        long mark = store.sent.mark();
+        Runnable dropDecided = store.markSent(logon.accounts());
         then(synced, done -> {
             caughtUp = done;
             if (done && store.tableState() == TableState.EXACT) {
-                store.sent.dropDecidedBy(mark, logon.accounts());
+                dropDecided.run();
             }
         });
         CompletableFuture<Boolean> enough = synced.copy();

@@ -57,7 +57,9 @@ class InFlightTest {
 
         assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(0));
         assertThat(inFlight.awaitedProtect(quote(3, 2))).isNull();
-        assertThat(inFlight.awaitedProtect(new Request().quote(1, 3, 0, Ladder.builder().build()))).isNull();
+        assertThat(inFlight.awaitedProtect(
+                        new Request().quote(1, 3, 0, Ladder.builder().build())))
+                .isNull();
         inFlight.get(0).accepted = true;
         assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(1));
         inFlight.get(1).accepted = true;

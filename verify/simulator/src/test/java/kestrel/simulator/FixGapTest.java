@@ -171,6 +171,22 @@ class FixGapTest extends FixScene {
         copy.expectOnly("150=F|14=6|6=9.5");
     }
 
+    @Test
+    void aMassCancelTakesOnlyTheAccountsWhoseLaddersOutlastedTheGap() {
+        ann.send(quote(1, 1, 10)).send(quote(1, 2, 10)).sync();
+        ann.logOut();
+        fromDesk(new Request().massCancel(1, 2, 0));
+        fromDesk(new Request().limit(1, 3, 0, Side.BUY, TimeInForce.GTC, 5, 1));
+        outlastLogs();
+        ann.logOn(0, "").expect("148=gap");
+        ann.expect("148=gap_closed");
+
+        ann.send(massCancel("all")).sync();
+
+        assertThat(labelsOf(1)).hasSize(1);
+        assertThat(labelsOf(2)).isEmpty();
+    }
+
     private void outlastLogs() {
         for (long id = 1; id <= 300; id++) {
             fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.IOC, 1, 1));

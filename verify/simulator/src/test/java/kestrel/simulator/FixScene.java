@@ -133,6 +133,11 @@ abstract class FixScene {
         return "35=G|11=" + id + "|41=" + target + about(account) + "|40=2|38=10|44=" + price;
     }
 
+    /** One bid, for two lots. */
+    static String quote(long id, long account, long price) {
+        return "35=i|117=" + id + "|1=" + account + "|296=1|302=1|304=1|295=1|299=1|55=A|132=" + price + "|134=2";
+    }
+
     static String massCancel(String id) {
         return "35=q|11=" + id + "|530=7|60=20270101-00:00:00";
     }

@@ -1,0 +1,94 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import kestrel.protocol.Ladder;
+import kestrel.protocol.Request;
+import kestrel.protocol.operate.SetFrozen;
+import org.junit.jupiter.api.Test;
+
+/** A FIX session's ladders, beside its orders and those of other sessions. */
+class FixLaddersTest extends FixScene {
+    private final ScriptedFirm other = firm("OTHER").logOn(1, "");
+
+    @Test
+    void aMassCancelSparesTheAccountsWhoseLaddersHaveGone() {
+        quoteAndLeaveFiveAccounts();
+
+        ann.send(massCancel("all")).sync();
+
+        assertOnlyTheSixthIsEmptied();
+    }
+
+    @Test
+    void soDoesALaterConnectionsCancelOnDisconnect() {
+        quoteAndLeaveFiveAccounts();
+        ann.logOut();
+
+        ann.logOn(1, "|9001=500").sync();
+        ann.hangUp();
+        run(2000);
+
+        assertOnlyTheSixthIsEmptied();
+    }
+
+    @Test
+    void aMassCancelTakesALadderThatIsOnItsWay() {
+        ann.send(quote(1, 1, 10))
+                .send(pull(2, 1))
+                .send(quote(3, 1, 10))
+                .send(massCancel("all"))
+                .sync();
+
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void alsoIfAnEarlierConnectionSentIt() {
+        cluster.holders("shard-0").forEach(twin -> twin.host.pause(Duration.ofSeconds(4)));
+        ann.send(quote(1, 1, 10)).expect("35=b|297=0");
+        ann.hangUp();
+
+        ann.logOn(1, "").send(massCancel("all"));
+        run(10_000);
+
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void aMassQuoteOfWhichOnlyTheProtectIsTakenIsNotAcknowledgedAsAccepted() {
+        ask(client -> client.operate(new SetFrozen(1, true)));
+
+        assertThat(ann.send(quote(1, 1, 10) + "|9004=5|9005=1000").sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=b|297=5|58=account_frozen*"));
+    }
+
+    /** The ladders are pulled, filled, cancelled, replaced and never placed. Half of a sixth stands. */
+    private void quoteAndLeaveFiveAccounts() {
+        ann.send(quote(1, 1, 10)).send(pull(2, 1)).send(quote(1, 2, 20)).send(quote(1, 3, 10));
+        ann.send(quote(1, 4, 10)).send(quote(1, 5, 10).replace("55=A", "55=NONE"));
+        ann.send(quote(1, 6, 19).replace("304=1|295=1", "304=2|295=2") + "|299=2|55=A|132=9|134=2")
+                .sync();
+        bobSells(2, 20);
+        bobSells(2, 19);
+        fromDesk(
+                new Request().massCancel(3, 5, 0),
+                new Request().quote(4, 5, 0, Ladder.builder().bid(8, 1).build()));
+        ann.sync();
+        for (long account = 1; account <= 6; account++) {
+            other.send(buy("other", account, 1, 5)).expect("150=0");
+        }
+    }
+
+    private void assertOnlyTheSixthIsEmptied() {
+        for (long account = 1; account <= 5; account++) {
+            assertThat(labelsOf(account)).as("account " + account).contains("other");
+        }
+        assertThat(labelsOf(6)).isEmpty();
+    }
+
+    private static String pull(long id, long account) {
+        return "35=Z|117=" + id + "|298=1|1=" + account + "|295=1|55=A";
+    }
+}

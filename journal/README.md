@@ -13,6 +13,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Rejoining](rejoining.md) | Who may take a member back from maintenance, and who may stop? |
 | [A learner, and the standby's lease](learner-and-lease.md) | How can a second site follow, and take over safely? |
 | [The standby site](standby.md) | How does a standby become the venue, in under a second or without the first site? |
+| [Replaced machines](replaced-machines.md) | What keeps a machine that was given up from counting again? |
 | [Healing](healing.md) | How does a spare take a destroyed funds machine's place? |
 | [Snapshots](snapshots.md) | How is state saved without a stop? |
 | [Funds](funds.md), [the order book](order-book.md), [settlement and the audit](settlement-and-audit.md) | How is each service built? |

@@ -1,5 +1,7 @@
 # Rejoining after maintenance, and leave to stop
 
+The keeper that this entry chose was later [removed](bugs/replaced-keeper-makes-a-second-venue.md), with its phase and its switches in the model. The lease stays.
+
 ## The problem
 
 On real processes, a member was stopped for maintenance, a second one's zone was lost, and the first was started again. Two intact members ran, and trading stayed down: a restarted

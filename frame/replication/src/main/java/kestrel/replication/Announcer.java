@@ -9,7 +9,6 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.mesh.Relocation;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 
@@ -23,7 +22,6 @@ final class Announcer {
     private boolean shortOfDisk;
     private boolean stalled;
     private long venueVersion = -1;
-    private List<Relocation> relocations = List.of();
     /** Written once, since a large cluster has a long venue and many watchers. */
     private final Encoder venueMessage = new Encoder();
 
@@ -32,9 +30,6 @@ final class Announcer {
         mesh.on(MessageType.WATCH, (from, _) -> {
             announceVenue();
             watchers.add(from);
-            if (!relocations.isEmpty()) {
-                sendRelocations(from);
-            }
             sendVenue(from);
             sendLeader(from);
         });
@@ -87,16 +82,7 @@ final class Announcer {
         to.send();
     }
 
-    private void sendRelocations(Link to) {
-        to.begin(MessageType.RELOCATIONS).list(relocations, Relocation::write);
-        to.send();
-    }
-
     void announceVenue() {
-        if (!relocations.equals(leaders.relocations())) {
-            relocations = leaders.relocations();
-            watchers.forEach(this::sendRelocations);
-        }
         Venue venue = leaders.venue();
         if (venue != null && venue.version() != venueVersion) {
             venueVersion = venue.version();

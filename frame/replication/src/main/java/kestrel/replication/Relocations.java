@@ -1,11 +1,15 @@
 package kestrel.replication;
 
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
+import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
@@ -13,37 +17,54 @@ import kestrel.protocol.operate.Enrol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each {@link Relocation} on a member's disk until it is logged. If one survivor forgot it, that one could make a
- * majority with the old machine, and the other with the new.
+ * Keeps a member's {@link Whereabouts} on its disk, and tells them to whoever it meets. If one survivor of a replacement forgot
+ * it, that one could make a majority with the old machine, and the other with the new.
  */
 final class Relocations {
     private static final String FILE = "relocations";
 
-    private final Host host;
+    private final Mesh mesh;
     private final Leaders leaders;
-    private List<Relocation> saved;
+    private final Set<Link> links = new LinkedHashSet<>();
 
     Relocations(Host host, Leaders leaders) {
-        this.host = host;
+        mesh = host.mesh();
         this.leaders = leaders;
         Decoder file = RecordFile.read(host.folder(""), FILE);
-        saved = file == null ? List.of() : file.list(Relocation::read);
-        saved.forEach(leaders::relocate);
-
-        host.mesh().onCall(MessageType.RELOCATE, (question, answer) -> {
+        if (file != null) {
+            leaders.learn(Whereabouts.read(file));
+        }
+        Runnable save = () ->
+                RecordFile.replace(host.folder(""), FILE, mesh.whereabouts().write(new Encoder()));
+        // It may have heard of a move while it waited for its folder to be admitted.
+        if (hasNews()) {
+            save.run();
+        }
+        leaders.onMove(() -> {
+            save.run();
+            links.forEach(this::tell);
+        });
+        mesh.onLinkChange(link -> {
+            if (!link.isOpen()) {
+                links.remove(link);
+            } else if (links.add(link) && hasNews()) {
+                tell(link);
+            }
+        });
+        mesh.onCall(MessageType.RELOCATE, (question, answer) -> {
             Relocation wanted = Relocation.read(question);
             leaders.relocate(wanted);
-            save();
-            answer.accept(new Encoder().flag(saved.contains(wanted)));
+            answer.accept(new Encoder().flag(leaders.relocations().contains(wanted)));
         });
     }
 
-    /** Blocks until any change is durable. */
-    void save() {
-        if (!saved.equals(leaders.relocations())) {
-            saved = leaders.relocations();
-            RecordFile.replace(host.folder(""), FILE, new Encoder().list(saved, Relocation::write));
-        }
+    private boolean hasNews() {
+        return !mesh.whereabouts().placesAllAs(Whereabouts.NONE);
+    }
+
+    private void tell(Link link) {
+        mesh.whereabouts().write(link.begin(MessageType.WHEREABOUTS));
+        link.send();
     }
 
     /** For the leader of partition 0: the venue that logs one of them, or null if none is left. */

@@ -214,10 +214,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         return group.isRefilling() || store.needsSnapshot();
     }
 
-    /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. One
-     * that is only waiting to be stopped has its lease to say so. */
+    /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. */
     public boolean counts() {
-        return !hasJoined() || group.mayStop || (log != null && membership().counts(group.self));
+        return !hasJoined() || (log != null && membership().counts(group.self));
     }
 
     private Membership membership() {
@@ -276,7 +275,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
             replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
-            relocations.save();
             followStopLease();
             if (hasMoved()) {
                 announcer.tellOfMove();
@@ -479,12 +477,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** A member that is still replaying would hold the lead for seconds without answering anyone. */
     boolean couldServe() {
-        // A machine that has been replaced would be a second candidate under one name.
-        return !leaving
-                && !group.mayStop
-                && !group.host.mesh().isSuperseded()
-                && state != null
-                && visible() - state.position() < SERVES_WITHIN_BYTES;
+        return !leaving && !group.mayStop && state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
 
     private void onTruncated(long position) {

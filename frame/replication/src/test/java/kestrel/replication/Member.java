@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import kestrel.log.Folder;
@@ -10,6 +11,7 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
@@ -42,6 +44,8 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     public final Group group;
     public final PinKeeper pins;
     final Consensus consensus;
+    final Leaders leaders;
+    final Relocations relocations;
     private final Mesh mesh;
     private final Host host;
     private final Store<Stateless> store;
@@ -56,13 +60,15 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         host = new Host(mesh, disk);
         group = new Group(host, 0);
         pins = new PinKeeper(group, () -> {});
+        leaders = new Leaders(mesh);
+        relocations = new Relocations(host, leaders);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
-        consensus = new Consensus(group, store, () -> {}, () -> couldServe);
+        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop);
     }
 
-    static void init(ClusterSpec spec, Disk disk) {
+    public static void init(ClusterSpec spec, Disk disk, Membership first) {
         Folder folder = new Folder(disk, Store.logPath(SERVICE), spec.id());
-        Log.create(folder, 1, new BatchWriter(0).finish(Membership.ALL.epoch(1), 0));
+        Log.create(folder, 1, new BatchWriter(0).finish(first.epoch(1), 0));
     }
 
     public ReplicatedLog log() {
@@ -84,6 +90,10 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 .isEmpty();
     }
 
+    public boolean hasRecovered() {
+        return consensus.quorumView(Map.of()).recovered();
+    }
+
     public @Nullable String deadEnd() {
         return consensus.deadEnd();
     }
@@ -98,7 +108,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         long deadline = consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null) {
-            if (couldServe && (leader.needsEntry() || entriesWanted > 0)) {
+            if (couldServe && !group.mayStop && (leader.needsEntry() || entriesWanted > 0)) {
                 entriesWanted = Math.max(0, entriesWanted - 1);
                 Encoder batch =
                         new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import kestrel.log.Folder;
+import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
@@ -50,6 +52,10 @@ class RelocationTest {
 
     @Test
     void onlyTheSuccessorIsDialledAndHeard() {
+        assertOnlyTheSuccessorCounts();
+    }
+
+    private void assertOnlyTheSuccessorCounts() {
         var _ = dial("c", Trio.SPEC, "c");
         assertThat(heard).doesNotContain("c");
         assertThat(survivor.mesh.link("c").isOpen()).isFalse();
@@ -61,7 +67,7 @@ class RelocationTest {
     }
 
     @Test
-    void itEndsOnceItHasBeenLogged() {
+    void onceItHasBeenLoggedItEndsAndTheAddressIsKept() {
         Venue logged = Objects.requireNonNull(survivor.relocations.plan(VENUE));
         assertThat(survivor.relocations.plan(logged)).isNull();
 
@@ -69,6 +75,22 @@ class RelocationTest {
 
         assertThat(survivor.leaders.relocations()).isEmpty();
         assertThat(survivor.mesh.spec()).isEqualTo(MOVED);
+
+        trio.host("a").cutPower();
+        survivor = startSurvivor();
+        assertOnlyTheSuccessorCounts();
+    }
+
+    @Test
+    void theFileOfAnEarlierReleaseHolds() {
+        trio.host("a").cutPower();
+        RecordFile.replace(
+                new Folder(trio.host("a").disk(), "", Trio.SPEC.id()),
+                "relocations",
+                new Encoder().list(List.of(Relocation.of(SUCCESSOR.enrolment(), 1, VENUE)), Relocation::write));
+        survivor = startSurvivor();
+
+        assertOnlyTheSuccessorCounts();
     }
 
     private Survivor startSurvivor() {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -16,6 +17,7 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
+import kestrel.replication.consensus.Membership;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 
@@ -34,7 +36,7 @@ public final class Trio {
     private final Map<String, Member> members = new TreeMap<>();
 
     public Trio() {
-        NAMES.forEach(name -> Member.init(SPEC, host(name).disk()));
+        NAMES.forEach(name -> Member.init(SPEC, host(name).disk(), Membership.ALL));
     }
 
     public Host host(String name) {
@@ -42,12 +44,31 @@ public final class Trio {
     }
 
     public Member start(String name) {
-        members.put(
-                name,
-                host(name)
-                        .start(platform -> new Member(
-                                new Mesh(platform, SPEC, name), host(name).disk())));
-        return member(name);
+        return start(name, name, SPEC);
+    }
+
+    /** The other methods know it by its machine. */
+    Member start(String name, String machine, ClusterSpec file) {
+        Host host = host(machine);
+        members.put(machine, host.start(platform -> new Member(new Mesh(platform, file, name), host.disk())));
+        return member(machine);
+    }
+
+    /** As {@code ready-to-stop} does. */
+    public void enterMaintenance(String name) {
+        member(name).group.mayStop = true;
+        host(name).post(() -> member(name).consensus.stepDown("it may stop"));
+        runSeconds(2);
+    }
+
+    public Membership.Phase phaseAt(String name) {
+        return Membership.of(member(name).log().tail().epoch()).phase();
+    }
+
+    public void assertGoesOnFrom(Cursor committed) {
+        assertThat(commit().position()).isGreaterThan(committed.position());
+        assertThat(member(awaitLeader()).log().log.segments().scan(Cursor.START, committed.position(), new Block(256)))
+                .isEqualTo(committed);
     }
 
     public Member member(String name) {

@@ -18,7 +18,6 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
-import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -45,6 +44,7 @@ public final class Node implements Agent {
 
     private final Mesh mesh;
     private final Leaders leaders;
+    private final Supersession supersession;
     private final Condition condition;
     private final Agent role;
     private final Consumer<Vitals> reporter;
@@ -80,6 +80,7 @@ public final class Node implements Agent {
         leaders = new Leaders(mesh);
         leaders.requireEveryPartition();
         leaders.keepTo(history);
+        supersession = new Supersession(mesh, leaders);
         condition = new Condition(mesh, leaders);
         if (process.role() == Role.GATEWAY) {
             Gateway gateway =
@@ -224,11 +225,7 @@ public final class Node implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        // Only a leader's venue is sure to be later than this process's own enrolment.
-        if (mesh.isSuperseded() && leaders.leader(0) != null) {
-            throw new ConfigurationException(mesh.self() + " has been replaced by the process at "
-                    + mesh.spec().process(mesh.self()).address() + "; do not start it here");
-        }
+        supersession.step(nowNanos);
         if (onLeft != null && (mayLeave.getAsBoolean() || nowNanos >= leaveByNanos)) {
             left = true;
             mesh.flush();

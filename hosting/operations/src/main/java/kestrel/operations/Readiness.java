@@ -169,8 +169,9 @@ public final class Readiness {
                 process.role() != Role.FUNDS
                         || survey.wiring().spec().members(process.partition()).stream()
                                 .map(outlooks::get)
-                                .allMatch(outlook -> outlook != null && outlook.hasInMaintenance(process.name())),
-                "it has yet to be marked out for maintenance");
+                                .anyMatch(outlook -> outlook != null
+                                        && outlook.inMaintenance().equals(process.name())),
+                "it has yet to tell a leader that it is in maintenance");
     }
 
     private List<String> otherGateways(String name) {
@@ -287,7 +288,7 @@ public final class Readiness {
         for (String other : members) {
             QuorumView outlook = Objects.requireNonNull(outlooks.get(other));
             if (!outlook.uncounted().isEmpty() && !outlook.uncounted().equals(member.name())) {
-                return Optional.of(outlook.uncounted() + " is marked out, or has been told that it can stop");
+                return Optional.of(outlook.uncounted() + " is marked out");
             }
             QuorumView own = outlooks.getOrDefault(member.name(), outlook);
             if (!liveServices(outlook).containsAll(liveServices(own))) {

@@ -49,13 +49,11 @@ class StopLeaseTest {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.upAndFund();
             loseDuringMaintenance(cluster, "funds-0", "funds-2");
-            cluster.trade(10);
             cluster.succeed("up");
+            cluster.trade(10);
 
-            // Its keeper, this time.
+            // For good, this time.
             loseDuringMaintenance(cluster, "funds-0", "funds-1");
-            TestCluster.await(() -> Stream.of("funds-0: waiting to hear from funds-1", "kestrel process replace")
-                    .allMatch(cluster.succeed("status")::contains));
             ClusterFolder.deleteTree(cluster.folder.dataDir("funds-1"));
             cluster.succeed("process replace", "funds-1", "--host=127.0.0.2");
             cluster.trade(10);
@@ -78,6 +76,7 @@ class StopLeaseTest {
 
             members.forEach(name -> Ailment.NONE.inflict(cluster.folder, name));
             loseDuringMaintenance(cluster, "funds-0", "funds-2");
+            cluster.succeed("up");
             cluster.trade(10);
         }
     }
@@ -116,5 +115,7 @@ class StopLeaseTest {
         cluster.trade(10);
         cluster.handle.processes().kill(List.of(lost));
         cluster.handle.processes().start(List.of(away));
+        TestCluster.await(() -> Stream.of(away + ": waiting to hear from " + lost, "kestrel process replace")
+                .allMatch(cluster.succeed("status")::contains));
     }
 }

@@ -8,12 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Enrolment;
 import kestrel.protocol.History;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
@@ -32,7 +29,8 @@ public final class Leaders {
     private Runnable venueListener = () -> {};
     private Consumer<Rulebook> activeListener = _ -> {};
     private boolean needsEveryPartition;
-    private List<Relocation> relocations = List.of();
+    private Placement placement = new Placement(List.of());
+    private Runnable moveListener = () -> {};
     private Map<Integer, Long> takenVersions = Map.of();
 
     private static final class Member {
@@ -61,9 +59,7 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
-        mesh.on(
-                MessageType.RELOCATIONS,
-                (_, message) -> message.list(Relocation::read).forEach(this::relocate));
+        mesh.on(MessageType.WHEREABOUTS, (_, message) -> learn(Whereabouts.read(message)));
         mesh.on(MessageType.VENUE_TAKEN, (_, message) -> {
             Map<Integer, Long> next = new HashMap<>(takenVersions);
             next.merge(message.count(), message.varint(), Math::max);
@@ -138,10 +134,8 @@ public final class Leaders {
     public void offer(long stamp, Venue committed) {
         boolean ended = history != History.UNKNOWN && committed.listing().history() != history;
         if (!ended && (venue == null || committed.version() > venue.version())) {
-            relocations = relocations.stream()
-                    .filter(relocation -> !relocation.isSettledBy(committed))
-                    .toList();
-            enrol(committed.placement());
+            placement = committed.placement();
+            enrol(Whereabouts.of(committed));
             watchNewPartitions();
             if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
                 throw new ConfigurationException(
@@ -162,37 +156,41 @@ public final class Leaders {
     }
 
     /** Until a venue is known, processes are dialled where a placement says, which may be newer than the cluster file. */
-    public void presume(Placement placement) {
+    public void presume(Placement stored) {
         if (venue == null) {
-            enrol(placement);
+            placement = stored;
+            enrol(Whereabouts.NONE);
         }
     }
 
     /** Those that the latest venue has not settled. */
     public List<Relocation> relocations() {
-        return relocations;
+        return mesh.whereabouts().relocations();
     }
 
     /** From now on the member is dialled at its successor's address, and no other machine is taken for it. */
     public void relocate(Relocation given) {
-        String name = given.successor().name();
-        Predicate<Relocation> ofMember = known -> known.successor().name().equals(name);
-        if ((venue != null && given.isSettledBy(venue))
-                || relocations.stream().filter(ofMember).anyMatch(known -> known.serial() >= given.serial())) {
-            return;
-        }
-        relocations = Stream.concat(relocations.stream().filter(ofMember.negate()), Stream.of(given))
-                .toList();
-        enrol(venue == null ? new Placement(List.of()) : venue.placement());
-        mesh.hangUpOn(name);
+        learn(Whereabouts.of(List.of(given)));
     }
 
-    private void enrol(Placement logged) {
-        List<Enrolment> successors =
-                relocations.stream().map(Relocation::successor).toList();
-        mesh.enrol(logged.withEnrolled(
-                Stream.concat(logged.enrolled().stream(), successors.stream()).toList()));
-        mesh.holdToTheirAddresses(successors.stream().map(Enrolment::name).toList());
+    /** Takes what another process knows, or this one knew before its start. */
+    public void learn(Whereabouts told) {
+        if (history == History.UNKNOWN || told.history() == History.UNKNOWN || told.history() == history) {
+            enrol(told);
+        }
+    }
+
+    /** The listener hears that a process has moved before anything is said or done on the strength of that. */
+    public void onMove(Runnable listener) {
+        moveListener = listener;
+    }
+
+    private void enrol(Whereabouts told) {
+        Whereabouts before = mesh.whereabouts();
+        mesh.enrol(placement, before.and(told));
+        if (!mesh.whereabouts().placesAllAs(before)) {
+            moveListener.run();
+        }
     }
 
     /** Whether some process is short of disk, so that everyone should let go of logs soon. */

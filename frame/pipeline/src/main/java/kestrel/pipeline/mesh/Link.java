@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import kestrel.platform.Address;
 import kestrel.platform.Connection;
@@ -24,6 +25,10 @@ public final class Link {
     private static final long REDIAL_NANOS = 100_000_000;
     private static final int PINGS_PER_TIMEOUT = 12;
 
+    /** All that a replaced machine needs to learn that it must stop. */
+    private static final Set<MessageType> HEARD_FROM_REPLACED =
+            Set.of(MessageType.WATCH, MessageType.VOUCH, MessageType.ASK_HISTORY);
+
     private final Mesh mesh;
 
     private final long serial;
@@ -40,6 +45,10 @@ public final class Link {
     private boolean watchedClosely;
     private boolean open;
     private boolean isFromTool;
+    // What the other end of an accepted link says of itself.
+    private String dialer = "";
+    private String dialersAddress = "";
+    private boolean isFromReplaced;
     private boolean unflushed;
     private boolean heard;
     private boolean sent;
@@ -138,7 +147,12 @@ public final class Link {
         }
     }
 
-    /** An open connection is dropped at the next tick, which no message handler is in the middle of. */
+    /** As {@link #moveTo}, for an accepted link whose dialer has ceased to be the member of its name, or has become it. */
+    void reviewDialer() {
+        moved |= isFromReplaced != mesh.whereabouts().hasReplaced(dialer, dialersAddress);
+    }
+
+    /** An open connection is heard no more, and is dropped at the next tick, which no message handler is in the middle of. */
     void moveTo(Address newAddress, @Nullable Route throughRelays) {
         route = route == null ? throughRelays : route;
         moved |= !newAddress.equals(address);
@@ -227,10 +241,11 @@ public final class Link {
                 sendPlain(to, steps.challenge(incoming, mesh.self()));
                 return;
             } else {
-                peer = steps.accept(incoming);
-                String peerAddress = incoming.text();
-                mesh.requireWelcome(peer, peerAddress);
-                isFromTool = peerAddress.isEmpty();
+                dialer = steps.accept(incoming);
+                dialersAddress = incoming.text();
+                isFromTool = dialersAddress.isEmpty();
+                isFromReplaced = mesh.whereabouts().hasReplaced(dialer, dialersAddress);
+                peer = isFromReplaced ? "(replaced " + dialer + ")" : dialer;
             }
             mesh.requireOverlap(steps.peersRange());
         } catch (MalformedException e) {
@@ -259,6 +274,9 @@ public final class Link {
             return;
         }
         MessageType type = incoming.wrap(bytes, offset, size).code(TYPES);
+        if (moved || (isFromReplaced && !HEARD_FROM_REPLACED.contains(type))) {
+            return;
+        }
         if (type == MessageType.REPLY) {
             Objects.requireNonNull(calls.remove(incoming.varint())).accept(incoming);
         } else {

@@ -62,7 +62,7 @@ public final class Mesh implements Agent {
     private VersionRange versions = VersionRange.from(Rulebook.BASE);
     private @Nullable UnknownFormatException outdated;
     private boolean superseded;
-    private List<String> heldToAddress = List.of();
+    private Whereabouts whereabouts = Whereabouts.NONE;
     private @Nullable String lastRefusal;
     private long linkSerial;
     private long tickAt;
@@ -100,13 +100,15 @@ public final class Mesh implements Agent {
     /** For a tool that outlives a change to its cluster file. */
     public void refile(List<ProcessSpec> processes, Placement placement) {
         filed = new ClusterSpec(filed.id(), filed.secret(), processes, filed.tuning(), filed.tls());
-        enrol(placement);
+        enrol(placement, whereabouts);
     }
 
     /** Takes the funds log's word on which processes there are, and where. */
-    void enrol(Placement placement) {
+    void enrol(Placement placement, Whereabouts known) {
+        whereabouts = known;
+        links.forEach(Link::reviewDialer);
         ClusterSpec before = spec;
-        spec = filed.with(placement);
+        spec = filed.with(known.over(placement));
         superseded = !spec.find(self)
                 .map(ProcessSpec::address)
                 .equals(filed.find(self).map(ProcessSpec::address));
@@ -122,17 +124,8 @@ public final class Mesh implements Agent {
         }
     }
 
-    /** Under these names, only a process with the address that {@link #spec} gives may connect. */
-    void holdToTheirAddresses(List<String> processes) {
-        heldToAddress = processes;
-    }
-
-    /** Throws if the dialer is a machine that has been given up as lost. */
-    void requireWelcome(String dialer, String address) {
-        if (heldToAddress.contains(dialer) && !addressIn(spec, dialer).equals(address)) {
-            throw new MalformedException(
-                    dialer + " at " + address + " has been replaced by the process at " + addressIn(spec, dialer));
-        }
+    public Whereabouts whereabouts() {
+        return whereabouts;
     }
 
     VersionRange versions() {
@@ -158,11 +151,7 @@ public final class Mesh implements Agent {
 
     /** Where this process's own cluster file has it. A tool has no address. */
     String ownAddress() {
-        return addressIn(filed, self);
-    }
-
-    private static String addressIn(ClusterSpec cluster, String process) {
-        return cluster.find(process).map(found -> found.address().toString()).orElse("");
+        return filed.find(self).map(found -> found.address().toString()).orElse("");
     }
 
     private void dial(Link link, ProcessSpec process) {

@@ -91,8 +91,8 @@ public enum MessageType {
     HISTORY_ENDED,
     /** Gives a funds member a {@link Relocation}. The answer says whether it has that on its disk. */
     RELOCATE,
-    /** From a funds member to those that watch it: each {@link Relocation} that is not logged yet. */
-    RELOCATIONS,
+    /** From a funds member, as a link opens, and after each change: the {@link Whereabouts} on its disk. */
+    WHEREABOUTS,
     /** Asks a funds member on the same host for its process id. */
     ASK_PROCESS_ID,
     /** From a funds member: the named process has been killed, though its connections are still open. */

@@ -16,12 +16,17 @@ import kestrel.protocol.Venue;
  */
 public record Relocation(Enrolment successor, long serial, long afterVersion, List<Enrolment> logged) {
     public static Relocation of(Enrolment successor, long serial, Venue venue) {
-        return new Relocation(successor, serial, venue.version(), enrolments(venue, successor.name()));
+        return new Relocation(
+                successor, serial, venue.version(), enrolments(venue.placement().enrolled(), successor.name()));
     }
 
     public boolean isSettledBy(Venue venue) {
-        List<Enrolment> now = enrolments(venue, successor.name());
-        return venue.version() > afterVersion && (now.contains(successor) || !now.equals(logged));
+        return isSettledBy(venue.version(), venue.placement().enrolled());
+    }
+
+    boolean isSettledBy(long version, List<Enrolment> enrolled) {
+        List<Enrolment> now = enrolments(enrolled, successor.name());
+        return version > afterVersion && (now.contains(successor) || !now.equals(logged));
     }
 
     public void write(Encoder out) {
@@ -33,9 +38,7 @@ public record Relocation(Enrolment successor, long serial, long afterVersion, Li
         return new Relocation(Enrolment.read(in), in.i64(), in.varint(), in.list(Enrolment::read));
     }
 
-    private static List<Enrolment> enrolments(Venue venue, String name) {
-        return venue.placement().enrolled().stream()
-                .filter(known -> known.name().equals(name))
-                .toList();
+    private static List<Enrolment> enrolments(List<Enrolment> enrolled, String name) {
+        return enrolled.stream().filter(known -> known.name().equals(name)).toList();
     }
 }

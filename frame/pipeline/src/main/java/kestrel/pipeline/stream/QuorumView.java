@@ -11,29 +11,21 @@ import kestrel.protocol.Encoder;
  * What one funds member would rely on if it led now. It tells whether a process can stop without an order being refused.
  *
  * @param uncounted the member that does not count by its log, or an empty text
- * @param absence why it does not
+ * @param markedOut whether that one is out, and not on its way out or in
+ * @param inMaintenance for a leader, the follower that is about to be stopped; or an empty text
  * @param recovered whether the member that answers has caught up since its start, and so votes
  * @param processes those that it hears from
  */
-public record QuorumView(String uncounted, Absence absence, boolean recovered, Map<String, Health> processes) {
-    public enum Absence {
-        /** All count, or one is on its way out or in. */
-        NONE,
-        MARKED_OUT,
-        MAINTENANCE
-    }
-
+public record QuorumView(
+        String uncounted, boolean markedOut, String inMaintenance, boolean recovered, Map<String, Health> processes) {
     public boolean hasMarkedOut(String member) {
-        return absence == Absence.MARKED_OUT && uncounted.equals(member);
-    }
-
-    public boolean hasInMaintenance(String member) {
-        return absence == Absence.MAINTENANCE && uncounted.equals(member);
+        return markedOut && uncounted.equals(member);
     }
 
     public void write(Encoder out) {
         out.text(uncounted)
-                .code(absence)
+                .flag(markedOut)
+                .text(inMaintenance)
                 .flag(recovered)
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
@@ -42,11 +34,12 @@ public record QuorumView(String uncounted, Absence absence, boolean recovered, M
 
     public static QuorumView read(Decoder in) {
         String uncounted = in.text();
-        Absence absence = in.code(Absence.values());
+        boolean markedOut = in.flag();
+        String inMaintenance = in.text();
         boolean recovered = in.flag();
         Map<String, Health> processes = new TreeMap<>();
         in.list(item -> Map.entry(item.text(), Health.read(item)))
                 .forEach(process -> processes.put(process.getKey(), process.getValue()));
-        return new QuorumView(uncounted, absence, recovered, processes);
+        return new QuorumView(uncounted, markedOut, inMaintenance, recovered, processes);
     }
 }

@@ -4,6 +4,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
@@ -11,6 +13,7 @@ import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.Whereabouts.Incarnation;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.platform.Agent;
@@ -43,6 +46,9 @@ public final class Consensus {
 
     private long handOverBy;
 
+    /** The one in which this member began to recover. */
+    private Incarnation incarnation;
+
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
      * election only while {@code couldServe}, or to pass its log on; it votes either way.
@@ -54,7 +60,8 @@ public final class Consensus {
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
         election = new Election(group, couldServe);
-        recovery = new Recovery(group, store, null);
+        recovery = Recovery.afterStart(group, store);
+        incarnation = group.incarnations().get(group.self);
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
@@ -64,11 +71,11 @@ public final class Consensus {
         });
         mesh.onCall(
                 MessageType.PULL, (question, answer) -> Recovery.servePull(store, log, Cursor.read(question), answer));
-        mesh.on(MessageType.ASK_VOTE, this::onAskVote);
-        mesh.on(MessageType.VOTE, this::onVote);
-        mesh.on(MessageType.TAKE_OVER, this::onTakeOver);
-        mesh.on(MessageType.APPEND, this::onAppend);
-        mesh.on(MessageType.APPENDED, this::onAppended);
+        on(MessageType.ASK_VOTE, this::onAskVote);
+        on(MessageType.VOTE, this::onVote);
+        on(MessageType.TAKE_OVER, this::onTakeOver);
+        on(MessageType.APPEND, this::onAppend);
+        on(MessageType.APPENDED, this::onAppended);
         mesh.onLinkChange(link -> {
             if (follower != null && follower.link.equals(link)) {
                 follower = null;
@@ -76,6 +83,14 @@ public final class Consensus {
             if (recovery != null && link.isOpen() && group.isPeer(link)) {
                 recovery.askAfresh();
             }
+        });
+    }
+
+    /** The message before may have told of a move. */
+    private void on(MessageType type, Mesh.Handler handler) {
+        group.host.mesh().on(type, (from, message) -> {
+            followOwnMove();
+            handler.onMessage(from, message);
         });
     }
 
@@ -94,11 +109,8 @@ public final class Consensus {
                 log == null ? Membership.ALL : Membership.of(log.tail().epoch());
         return new QuorumView(
                 membership.equals(Membership.ALL) ? "" : group.name(membership.member()),
-                switch (membership.phase()) {
-                    case OUT -> QuorumView.Absence.MARKED_OUT;
-                    case MAINTENANCE -> QuorumView.Absence.MAINTENANCE;
-                    case ALL, LEAVING, JOINING -> QuorumView.Absence.NONE;
-                },
+                membership.phase() == Membership.Phase.OUT,
+                leader == null ? "" : leader.inMaintenance(),
                 recovery == null,
                 present);
     }
@@ -140,9 +152,7 @@ public final class Consensus {
         }
         Membership membership = Membership.of(log.tail().epoch());
         if (follower != null || leader != null) {
-            return membership.counts(group.self) || group.mayStop
-                    ? null
-                    : "it is marked out, and counts again once it has caught up";
+            return membership.counts(group.self) ? null : "it is marked out, and counts again once it has caught up";
         }
         if (recovery != null) {
             return recovery.waitsFor();
@@ -150,13 +160,12 @@ public final class Consensus {
         if (membership.equals(Membership.ALL)) {
             return "no leader is elected, which takes two members that have recovered";
         }
-        int keeper = Membership.keeper(membership.member());
-        String third = group.name(Membership.keeper(keeper));
-        return "no leader is elected, which takes " + group.name(keeper) + " and "
-                + (membership.phase() == Membership.Phase.MAINTENANCE
-                        ? "one other member"
-                        : third + ", since " + group.name(membership.member()) + " is marked out")
-                + Recovery.REMEDY;
+        return "no leader is elected, which takes "
+                + IntStream.range(0, ClusterSpec.MEMBERS)
+                        .filter(membership::counts)
+                        .mapToObj(group::name)
+                        .collect(Collectors.joining(" and "))
+                + ", since " + group.name(membership.member()) + " is marked out" + Recovery.REMEDY;
     }
 
     /** Blocks until that is durable. The member's snapshot says nothing of the commits after it. */
@@ -172,6 +181,7 @@ public final class Consensus {
 
     /** For a member that has run since before its group could vote or commit, and so has nothing to recover. */
     public void found() {
+        followOwnMove();
         recovery = null;
         observe(Objects.requireNonNull(log).tail().term());
     }
@@ -192,6 +202,7 @@ public final class Consensus {
     }
 
     public long step(long nowNanos) {
+        followOwnMove();
         ReplicatedLog current = log;
         if (current == null) {
             return Agent.IDLE;
@@ -235,6 +246,20 @@ public final class Consensus {
         return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
     }
 
+    /**
+     * Another machine has had this member's name, and may have voted and synced under it. So this one is as good as an old disk.
+     * Nobody answers it, unless the name comes back to it.
+     */
+    private void followOwnMove() {
+        Incarnation now = group.incarnations().get(group.self);
+        if (!now.equals(incarnation)) {
+            incarnation = now;
+            stepDown("it has been replaced");
+            follower = null;
+            recovery = Recovery.afterStart(group, store);
+        }
+    }
+
     private long passLead(FollowerFeed to, ReplicatedLog current, long nowNanos) {
         if (to.synced() < current.log.end() && nowNanos < handOverBy) {
             return handOverBy;
@@ -265,7 +290,7 @@ public final class Consensus {
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0, recovery == null)
+            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0, group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }
@@ -298,7 +323,6 @@ public final class Consensus {
             election.standDown(now);
             leader = new Leader(group, log, store, now - election.stoodAt(), now);
             group.note("leads term " + group.term());
-            leader.takeBack(group.indexOf(from));
         }
     }
 

@@ -55,17 +55,14 @@ final class Election {
     /** The caller has already stepped down for a real vote in a higher term. Returns whether a real vote was given. */
     boolean onAsk(Link from, Ask ask, Tail own, boolean hasLeader) {
         int candidate = group.indexOf(from);
-        // A keeper holds every commit, so whatever this member has beyond its log is not one.
-        boolean lacksEntries =
-                own.isAfter(ask.tail()) && !Membership.of(ask.tail().epoch()).takesBack(candidate, group.self);
+        boolean lacksEntries = own.isAfter(ask.tail());
         boolean granted;
         if (ask.pre()) {
             boolean losesTie = group.handicap.isWorseThan(ask.handicap())
                     || (candidate < group.self && !ask.handicap().isWorseThan(group.handicap));
             boolean yields = ask.tail().isAfter(own) || losesTie || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !lacksEntries && yields;
-            standsIn |=
-                    !hasLeader && own.isAfter(ask.tail()) && !group.host.mesh().isSuperseded();
+            standsIn |= !hasLeader && lacksEntries;
         } else {
             boolean free =
                     ask.term() > group.term() || group.votedFor() == Group.NOBODY || group.votedFor() == candidate;
@@ -87,9 +84,7 @@ final class Election {
     boolean onVote(Link from, Decoder vote, Tail own) {
         boolean pre = vote.flag();
         long term = vote.varint();
-        Membership membership = Membership.of(own.epoch());
-        int voter = group.indexOf(from);
-        if (!vote.flag() || !(membership.counts(voter) || membership.takesBack(group.self, voter))) {
+        if (!vote.flag() || !Membership.of(own.epoch()).counts(group.indexOf(from))) {
             return false;
         }
         if (pre && preVoting && term == group.term() + 1) {

@@ -59,6 +59,9 @@ final class Follower {
         leaderCommit = message.varint();
         leaderDurable = message.varint();
         termStart = message.varint();
+        Invariant.check(
+                log.commit() <= termStart || log.commitTerm() >= term,
+                "a leader holds what earlier terms committed; a history has been lost");
         long leaderStart = message.varint();
         long position = message.varint();
         matched = Math.max(matched, log.commit());
@@ -79,8 +82,11 @@ final class Follower {
         }
     }
 
-    /** {@code counts} is false while this member is recovering. See {@link SyncPace#isAtLeisure}. */
-    void step(long nowNanos, boolean counts, boolean atLeisure) {
+    /** See {@link SyncPace#isAtLeisure}. */
+    void step(long nowNanos, boolean recovered, boolean atLeisure) {
+        // Committed entries are not compared with the leader's, and a later term's, from a snapshot, are not this
+        // leader's.
+        boolean counts = recovered && log.commitTerm() <= term;
         long durable = Math.min(matched, log.log.durable());
         log.commitTo(Math.min(matched, leaderCommit));
         matched = Math.max(matched, log.commit());

@@ -100,7 +100,7 @@ final class FollowerFeed {
         long durable = reply.varint();
         heardAt = nowNanos;
         windowStart = durable;
-        if (counts) {
+        if (counts && durable <= log.log.end()) {
             synced = durable;
             countedAt = nowNanos;
             heard = true;

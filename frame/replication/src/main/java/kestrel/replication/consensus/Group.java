@@ -7,6 +7,7 @@ import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -46,6 +47,8 @@ public final class Group {
     private long term;
     private int votedFor = NOBODY;
     private boolean refilling;
+    private Whereabouts whereabouts = Whereabouts.NONE;
+    private List<Whereabouts.Incarnation> incarnations = List.of();
 
     public record Peer(int index, Link link) {}
 
@@ -102,6 +105,16 @@ public final class Group {
             }
             logFolder.sync();
         }
+    }
+
+    /** Which machine this member takes each of the three to be. */
+    List<Whereabouts.Incarnation> incarnations() {
+        Whereabouts now = host.mesh().whereabouts();
+        if (incarnations.isEmpty() || !now.equals(whereabouts)) {
+            incarnations = names.stream().map(now::incarnation).toList();
+        }
+        whereabouts = now;
+        return incarnations;
     }
 
     public int indexOf(Link link) {

@@ -41,15 +41,6 @@ public final class Leader {
         maintenanceNanos = group.host.tuning().nanos(Setting.MAINTENANCE_MS);
     }
 
-    /** Call it before the term's first entry, with the member whose vote won it. */
-    void takeBack(int voter) {
-        if (membership.takesBack(group.self, voter)) {
-            change(Membership.ALL);
-            group.reached(RarePath.MEMBER_TAKEN_BACK);
-            group.note(group.name(voter) + " is taken back from maintenance, and counts again");
-        }
-    }
-
     /** What the next entry records. */
     public long epoch() {
         return membership.epoch(group.term());
@@ -100,10 +91,20 @@ public final class Leader {
         return Arrays.stream(feeds)
                 .filter(feed -> wanted.test(group.name(feed.member))
                         && membership.counts(feed.member)
+                        && !feed.mayStop()
                         && (isKeepingUp(feed, nowNanos)
                                 || (hasNoEntry() && feed.hasAnswered() && feed.synced() >= termStart)))
                 .max(Comparator.comparingLong(FollowerFeed::synced))
                 .orElse(null);
+    }
+
+    /** The follower that has said that it is about to be stopped, or an empty text. */
+    String inMaintenance() {
+        return Arrays.stream(feeds)
+                .filter(FollowerFeed::mayStop)
+                .map(feed -> group.name(feed.member))
+                .findFirst()
+                .orElse("");
     }
 
     void advanceCommit(long nowNanos) {
@@ -134,7 +135,8 @@ public final class Leader {
         switch (membership.phase()) {
             case ALL -> {
                 for (int i = 0; i < feeds.length; i++) {
-                    if ((isInMaintenance(feeds[i], nowNanos) || staysAway(feeds[i], nowNanos))
+                    if (staysAway(feeds[i], nowNanos)
+                            && !feeds[1 - i].mayStop()
                             && isKeepingUp(feeds[1 - i], nowNanos)) {
                         change(new Membership(Membership.Phase.LEAVING, feeds[i].member));
                         return;
@@ -142,12 +144,6 @@ public final class Leader {
                 }
             }
             case LEAVING -> {
-                if (isInMaintenance(feedOf(member), nowNanos)) {
-                    change(new Membership(Membership.Phase.MAINTENANCE, member));
-                    group.note(group.name(member)
-                            + " is in maintenance; until it is back, trading needs both other members");
-                    return;
-                }
                 change(new Membership(Membership.Phase.OUT, member));
                 group.reached(RarePath.MEMBER_MARKED_OUT);
                 group.note(
@@ -159,15 +155,7 @@ public final class Leader {
                     change(new Membership(Membership.Phase.JOINING, member));
                 }
             }
-            case MAINTENANCE -> {
-                FollowerFeed feed = feedOf(member);
-                if (!feed.mayStop() && hasCaughtUp(feed, nowNanos)) {
-                    change(new Membership(Membership.Phase.JOINING, member));
-                } else if (nowNanos - feed.countedAt() > maintenanceNanos) {
-                    // Not straight to out: the keeper must first know that it can no longer take the member back.
-                    change(new Membership(Membership.Phase.LEAVING, member));
-                }
-            }
+            case MAINTENANCE -> change(new Membership(Membership.Phase.LEAVING, member));
             case JOINING -> {
                 change(Membership.ALL);
                 group.reached(RarePath.MEMBER_MARKED_IN);
@@ -180,12 +168,9 @@ public final class Leader {
         return feeds[feeds[0].member == member ? 0 : 1];
     }
 
-    private boolean isInMaintenance(FollowerFeed feed, long nowNanos) {
-        return feed.mayStop() && nowNanos - feed.countedAt() <= maintenanceNanos;
-    }
-
     private boolean staysAway(FollowerFeed feed, long nowNanos) {
-        return nowNanos - feed.countedAt() > markOutNanos && !isOnlyOutOfReach(feed, nowNanos);
+        return nowNanos - feed.countedAt() > (feed.mayStop() ? maintenanceNanos : markOutNanos)
+                && !isOnlyOutOfReach(feed, nowNanos);
     }
 
     /** The trouble may then be the leader's own, and marking the follower out would leave no majority without the leader. */

@@ -1,13 +1,16 @@
 package kestrel.replication.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.Whereabouts.Incarnation;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -24,15 +27,15 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, whether it has lost a log that it had, and whether it has recovered since its start. */
-    record Standing(long term, Tail tail, boolean refilling, boolean recovered) {
+    /** A member's term and log, whether it has lost a log that it had, and which machines it takes for the members. */
+    record Standing(long term, Tail tail, boolean refilling, List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.flag(refilling).flag(recovered);
+            out.flag(refilling).list(members, Incarnation::write);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.flag(), in.flag());
+            return new Standing(in.varint(), Tail.read(in), in.flag(), in.list(Incarnation::read));
         }
     }
 
@@ -62,6 +65,10 @@ public final class Recovery {
         target = known;
         askedFrom = group.host.platform().nanos();
         complainAt = group.host.platform().nanos() + COMPLAINT_NANOS;
+    }
+
+    static Recovery afterStart(Group group, Store<?> store) {
+        return new Recovery(group, store, null);
     }
 
     /** Whether this member's term is at least any that it may have forgotten, so that it can follow a leader. */
@@ -114,6 +121,8 @@ public final class Recovery {
                 peer.link().send();
             }
         }
+        // Such an answer is a replaced machine's, or that of a member which could still go on with one.
+        standings.values().removeIf(standing -> !standing.members().equals(group.incarnations()));
         int best = group.self;
         Tail bestTail = log.tail();
         for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
@@ -123,7 +132,7 @@ public final class Recovery {
             }
         }
         Membership membership = Membership.of(bestTail.epoch());
-        silent = isVouchedFor() ? null : silentMember(membership);
+        silent = silentMember(membership, log.tail());
         String lost = silent == null ? lostLogs(membership) : null;
         String obstacle = silent == null ? lost : silent;
         // It is told only once it has been noted, and no longer than it holds.
@@ -169,21 +178,21 @@ public final class Recovery {
         return out;
     }
 
-    /** One answer is enough if every commit and every election needs that member. */
-    private boolean isVouchedFor() {
-        return standings.entrySet().stream()
-                .anyMatch(answer -> answer.getValue().recovered()
-                        && Membership.of(answer.getValue().tail().epoch()).isInEveryQuorum(answer.getKey()));
-    }
-
-    private @Nullable String silentMember(Membership membership) {
+    private @Nullable String silentMember(Membership membership, Tail own) {
         for (Group.Peer peer : group.peers) {
-            if (!membership.isOut(peer.index()) && !standings.containsKey(peer.index())) {
+            if (!standings.containsKey(peer.index())
+                    && (!membership.isOut(peer.index()) || countsInSomeLog(peer.index(), own))) {
                 return "waiting to hear from " + group.name(peer.index())
                         + ", which may hold commits that this disk lacks" + REMEDY;
             }
         }
         return null;
+    }
+
+    /** Both members that marked it out have logged that. So one of these logs is lost, old or a replaced machine's, and may hide its return. */
+    private boolean countsInSomeLog(int member, Tail own) {
+        return Stream.concat(Stream.of(own), standings.values().stream().map(Standing::tail))
+                .anyMatch(tail -> Membership.of(tail.epoch()).counts(member));
     }
 
     private @Nullable String lostLogs(Membership membership) {

@@ -75,6 +75,10 @@ public final class ReplicatedLog {
         return marks[first].stamp;
     }
 
+    long commitTerm() {
+        return Membership.term(marks[first].epoch);
+    }
+
     public long lastStamp() {
         return last().stamp;
     }

@@ -3,7 +3,9 @@ package kestrel.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
@@ -127,6 +129,41 @@ class RecoveryTest {
                 .hasMessageContaining("start the process again");
     }
 
+    @Test
+    void anOlderLogGetsNoVoteWhateverItsPhase() {
+        Link candidate = recoverAndDial();
+        sendSyncedEntry(candidate);
+
+        long term = TERM;
+        for (Membership.Phase phase : Membership.Phase.values()) {
+            new Tail(new Membership(phase, 2).epoch(TERM - 1), 1)
+                    .write(Handicap.NONE.write(
+                            candidate.begin(MessageType.ASK_VOTE).flag(false).varint(++term)));
+            candidate.send();
+            trio.runSeconds(1);
+
+            assertThat(member.group.term()).isEqualTo(term);
+            assertThat(member.group.votedFor()).isEqualTo(Group.NOBODY);
+        }
+    }
+
+    @Test
+    void aLeaderThatLacksACommitIsProofOfLoss() {
+        Link leader = recoverAndDial();
+        Cursor end = end();
+        sendSyncedEntry(leader);
+        List<RuntimeException> crashes = new ArrayList<>();
+        trio.host("c").onCrash(crashes::add);
+
+        Encoder out =
+                leader.begin(MessageType.APPEND).varint(TERM + 1).varint(1).varint(0);
+        out.varint(0).varint(end.position()).varint(0).varint(end.position()).i32(end.chain());
+        leader.send();
+        trio.runSeconds(1);
+
+        assertThat(crashes).singleElement().asString().contains("a history has been lost");
+    }
+
     private Cursor end() {
         return new Cursor(member.log().log.end(), member.log().log.endChain());
     }
@@ -158,7 +195,11 @@ class RecoveryTest {
             }
             answersLeftAtB -= name.equals("b") ? 1 : 0;
             Tail own = member.log().tail();
-            new Recovery.Standing(TERM, new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), false, true)
+            new Recovery.Standing(
+                            TERM,
+                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
+                            false,
+                            member.group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();
         });

@@ -1,0 +1,185 @@
+package kestrel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.Relocation;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.platform.Address;
+import kestrel.protocol.Enrolment;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Membership;
+import kestrel.simworld.SimDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Member {@code c} is cut off, runs on, and is replaced by the machine {@code d}. No other host's cluster file ever says so. */
+class ReplacedMachineTest {
+    enum Disk {
+        INTACT,
+        OLD,
+        EMPTY
+    }
+
+    private final Trio trio = new Trio();
+    private Venue venue = new Venue(1, new Listing(1, 1, List.of(), List.of()), List.of(), new Placement(List.of()));
+
+    @BeforeEach
+    void start() {
+        Trio.NAMES.forEach(trio::start);
+        trio.commit();
+        trio.runSeconds(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,INTACT", "a,OLD", "a,EMPTY", "b,INTACT", "b,OLD", "b,EMPTY"})
+    void itMakesNoSecondVenueWithAMemberThatWasInMaintenance(String away, Disk disk) {
+        trio.enterMaintenance(away);
+        trio.host(away).cutPower();
+        SimDisk.Image old = trio.host(away).disk().image();
+        cut("c", "a", "b", "d");
+        trio.start(away);
+        replace();
+        Cursor committed = trio.commit();
+
+        assertWaitsBesideTheOldMachine(away, disk, old);
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,INTACT", "a,OLD", "a,EMPTY", "b,INTACT", "b,OLD", "b,EMPTY"})
+    void itsLogDoesNotExcuseAMemberThatWasOut(String restarted, Disk disk) {
+        SimDisk.Image old = trio.host(restarted).disk().image();
+        trio.host("b").cutPower();
+        trio.await(() -> trio.phaseAt("c") == Membership.Phase.OUT);
+        cut("c", "a", "b", "d");
+        trio.start("b");
+        replace();
+        Cursor committed = trio.commit();
+
+        assertWaitsBesideTheOldMachine(restarted, disk, old);
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsWordDoesNotStandForItsSuccessorsAfterALossOfPower(Disk disk) {
+        SimDisk.Image old = trio.host("a").disk().image();
+        trio.host("c").cutPower();
+        replace();
+        trio.host("b").cutPower();
+        Cursor committed = trio.commit();
+        trio.host("d").cutPower();
+        trio.start("c");
+        restart("a", disk, old);
+        trio.runSeconds(1);
+        trio.start("b");
+        trio.runSeconds(10);
+        assertThat(trio.leader()).isEmpty();
+
+        trio.start("c", "d", movedFile());
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @Test
+    void itsSuccessorWaitsUntilBothOthersKnow() {
+        cut("a", "b", "c");
+        cut("d", "b", "c");
+        Enrolment successor = enrolment("d");
+        trio.host("a").post(() -> trio.member("a").leaders.relocate(Relocation.of(successor, 1, venue)));
+        trio.start("c", "d", Trio.SPEC.with(venue.placement().withEnrolled(List.of(successor))));
+        trio.runSeconds(2);
+        Cursor committed = trio.commit();
+        assertThat(trio.member("d").hasRecovered()).isFalse();
+
+        trio.world.network().healAll();
+        trio.await(trio.member("d")::hasRecovered);
+        assertThat(trio.member("c").hasRecovered()).isFalse();
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @Test
+    void ifItGetsTheNameBackItRecoversBeforeItVotes() {
+        cut("c", "a", "b", "d");
+        replace();
+        cut("b", "a", "d");
+        trio.runSeconds(1);
+        Cursor committed = trio.commit();
+        trio.host("d").cutPower();
+        move("c");
+
+        trio.world.network().healAll();
+        cut("a", "b", "c");
+        trio.runSeconds(10);
+        assertThat(trio.leader()).isEmpty();
+
+        trio.world.network().healAll();
+        trio.assertGoesOnFrom(committed);
+    }
+
+    private void assertWaitsBesideTheOldMachine(String name, Disk disk, SimDisk.Image old) {
+        String third = name.equals("a") ? "b" : "a";
+        trio.world.network().healAll();
+        cut("c", third, "d");
+        cut(name, third, "d");
+        restart(name, disk, old);
+        trio.runSeconds(10);
+        assertThat(trio.member(name).hasRecovered()).isFalse();
+
+        trio.world.network().healAll();
+        trio.await(() -> trio.member(name).hasRecovered() && !trio.member("c").hasRecovered());
+    }
+
+    private void replace() {
+        move("d");
+        trio.start("c", "d", movedFile());
+        trio.runSeconds(5);
+        assertThat(List.of("a", "b", "d"))
+                .allMatch(name -> trio.member(name).hasRecovered() && trio.phaseAt(name) == Membership.Phase.ALL);
+    }
+
+    /** Both survivors are told, and then hear that it is logged. */
+    private void move(String machine) {
+        Relocation relocation = Relocation.of(enrolment(machine), venue.version(), venue);
+        List<String> survivors = List.of("a", "b");
+        survivors.forEach(
+                name -> trio.host(name).post(() -> trio.member(name).leaders.relocate(relocation)));
+        trio.await(() -> !trio.member("a").leaders.relocations().isEmpty());
+        venue = Objects.requireNonNull(trio.member("a").relocations.plan(venue));
+        survivors.forEach(
+                name -> trio.host(name).post(() -> trio.member(name).leaders.offer(1, venue)));
+        trio.await(() -> survivors.stream()
+                .allMatch(name -> venue.equals(trio.member(name).leaders.venue())));
+    }
+
+    private ClusterSpec movedFile() {
+        return Trio.SPEC.with(venue.placement());
+    }
+
+    private static Enrolment enrolment(String machine) {
+        return Trio.SPEC.process("c").movedTo(new Address(machine, 1), machine).enrolment();
+    }
+
+    private void restart(String name, Disk disk, SimDisk.Image old) {
+        trio.host(name).cutPower();
+        switch (disk) {
+            case INTACT -> {}
+            case OLD -> trio.host(name).disk().restore(old);
+            case EMPTY -> trio.host(name).disk().wipe();
+        }
+        trio.start(name);
+    }
+
+    private void cut(String machine, String... others) {
+        for (String other : others) {
+            trio.world.network().cutBothWays(trio.host(machine), trio.host(other));
+        }
+    }
+}

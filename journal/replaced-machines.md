@@ -1,0 +1,31 @@
+# A replaced machine that returns
+
+A member was known by its name alone, and its address came from the cluster file until a venue had loaded. Recovery needs only the log, so it ran first.
+A machine that had been given up, but still ran or ran again, could then answer for its successor:
+[alone](bugs/replaced-keeper-makes-a-second-venue.md), or [as one of two](bugs/replaced-machine-vouches-for-a-restarted-member.md).
+
+## The argument
+
+A replacement is safe if it is no more than a restart with an empty disk. That holds if both survivors have stopped hearing the old machine before they answer the new one, and never hear it again.
+
+| Rule | What it closes |
+|---|---|
+| A member writes each move to its disk before it acts on it, and never drops it | A restart forgets the move |
+| It tells its moves first on every link, and an answer counts for a recovery only if it names the same three machines | The successor starts before both know. A survivor with a bad disk has forgotten: the other one knows, since only one disk is bad |
+| Nobody recovers on one word, unless both logs say that the third does not count | The one word is the old machine's |
+| Moves are counted, and a member whose own count rises recovers afresh | A machine is cut off, replaced, and given its name back, and votes with the log that it had |
+
+## Tried on paper, and dropped
+
+| Option | Why not |
+|---|---|
+| Keep the keeper, for a member whose own log says *maintenance* | An image that was taken during the maintenance says that too, and that is when images are taken |
+| Refuse the old machine in the handshake | It would never learn that it must stop. It may now ask only that |
+| Compare the addresses in the cluster files | They differ behind proxies. Only moves are compared |
+| A number in each logged enrolment | Released clients cannot read one more field |
+
+## What no rule can close
+
+A is out, and B is replaced before its log says anything else. Later C is put back to an image from while A was out, and reaches only the old B.
+Those two then have exactly the files and the messages of two members that restart while the third is out, which must work. Only giving that up would close it, and every
+restart would then wait for a dead machine. It is two members returning to an earlier state, which the manual lists as beyond the design.

@@ -43,6 +43,7 @@ final class FakeGroup implements LeaderContext {
 
     private record Copy(Memory memory, FundsMachine machine) {}
 
+    boolean standbyAway;
     final BitSet deadShards = new BitSet();
     /** The next entry of each shard's log, and last of the ledger. */
     int[] cursors;
@@ -197,6 +198,13 @@ final class FakeGroup implements LeaderContext {
     @Override
     public void reply(int origin, Encoder message) {
         replies.add(message.toArray());
+    }
+
+    @Override
+    public void replyLasting(int origin, Encoder message) {
+        if (!standbyAway) {
+            reply(origin, message);
+        }
     }
 
     @Override

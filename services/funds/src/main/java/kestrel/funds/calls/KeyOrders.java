@@ -82,7 +82,7 @@ public final class KeyOrders {
                 }
                 boolean done = number == NONE || super.advance();
                 if (done) {
-                    outbox.reply(caller, new Reply.Cancelled(call.callId(), count));
+                    outbox.replyLasting(caller, new Reply.Cancelled(call.callId(), count));
                 }
                 return done;
             }

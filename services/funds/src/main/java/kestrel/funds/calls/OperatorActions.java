@@ -32,7 +32,6 @@ import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
-import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.WithReference;
@@ -123,14 +122,26 @@ public final class OperatorActions {
             keepOrder(sender.keyTag(), call.operationId(), set, version);
         }
         Reply decided = new Reply.Decided(call.callId(), version, why);
-        // The others are what an operator needs in order to run a venue whose standby is away.
-        if (call.operation() instanceof SetFrozen
-                || call.operation() instanceof RevokeKey
-                || call.operation() instanceof ReverseTrade) {
+        if (mustOutlastSite(call.operation().kind())) {
             outbox.replyLasting(caller, decided);
         } else {
             outbox.reply(caller, decided);
         }
+    }
+
+    private static boolean mustOutlastSite(Operation.Kind kind) {
+        return switch (kind) {
+            case ISSUE_KEY, REVOKE_KEY, SET_FROZEN, REVERSE_TRADE, REVERSAL_VOTE -> true;
+            case LIST_ASSET, LIST_PAIR, SET_FEES, SET_PAIR_STATE -> true;
+            case SET_PROTECTION, CHANGE_GUARDS, SET_REFERENCE, WITH_REFERENCE -> true;
+            case SET_ASIDE, BRING_BACK, FINALIZE_UPGRADE, END_OLD_CLUSTER -> true;
+            // A forced promotion halts the venue anyway.
+            case SET_HALTED -> false;
+            // These tend the site's own machines, which must be possible while its standby is away.
+            case ENROL, DISMISS, MOVE_TWIN, SET_ISOLATED, NOTE_BACKUP, REMARK -> false;
+            // A venue of several partitions has no standby.
+            case SET_PAUSED, SPLIT_PARTITION, ADD_PARTITION, CALL_OFF_PARTITION, RETIRE_BATCH, ROOM_STEP -> false;
+        };
     }
 
     public void readVenue(Caller caller, Envelope sender, Call.ReadVenue call) {

@@ -86,13 +86,31 @@ public final class RecordTable extends Rows {
         return hasKey(likelySlot, keyA, keyB) ? likelySlot : find(keyA, keyB);
     }
 
+    /** For a table whose records may share both key words, and are told apart by a field. */
+    public int findWith(long keyA, long keyB, int field, long value) {
+        long home = homeOf(keyA, keyB);
+        int bucket = (int) home;
+        long tags = buckets.read(bucket)[Buckets.offset(bucket)];
+        for (long matches = Buckets.matches(tags, home); matches != 0; matches &= matches - 1) {
+            int slot = buckets.slot(bucket, Buckets.firstEntry(matches));
+            if (hasKey(slot, keyA, keyB) && get(slot, field) == value) {
+                return slot;
+            }
+        }
+        int slot = buckets.slot(bucket, Buckets.CHAIN);
+        while (slot != NONE && !(hasKey(slot, keyA, keyB) && get(slot, field) == value)) {
+            slot = next(slot);
+        }
+        return slot;
+    }
+
     public int findOrInsert(long keyA, long keyB) {
         long home = homeOf(keyA, keyB);
         int slot = search(keyA, keyB, home);
         return slot != NONE ? slot : isDueToSplit() ? insert(keyA, keyB) : insertAt(home, keyA, keyB);
     }
 
-    /** Adds a record whose fields are zero. The key must not be in the table. */
+    /** Adds a record whose fields are zero. The key must not be in the table, unless only {@link #findWith} searches it. */
     public int insert(long keyA, long keyB) {
         if (isDueToSplit()) {
             splitBucket();

@@ -131,7 +131,7 @@ enum Change {
     RECEIPTS_COUNTED(2),
     /** Timer, its generation, its milliseconds or how it has ended, the id of a session that has started it or zero. */
     TIMER_ADVANCED(4),
-    /** A FIX session's hash, the sequence of its replace or mass cancel, date. */
+    /** A FIX session's hash, the sequence of its replace or mass cancel, date. Of 0.6.0-SNAPSHOT. */
     SEQUENCE_NOTED(3),
     /** A session's hash, and the account, pair (signed), time and date of its mass cancel marked once. */
     CUTOFF_NOTED(5),
@@ -150,7 +150,9 @@ enum Change {
     /** Account, asset, the value of a level's fill, its time. */
     VALUE_COUNTED(4),
     /** The key that has had an account quote a pair for the first time, in a table that is over half full. */
-    QUOTER_CHARGED(1);
+    QUOTER_CHARGED(1),
+    /** A key's tag, and then as {@link #SEQUENCE_NOTED}. */
+    KEYS_SEQUENCE_NOTED(4);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

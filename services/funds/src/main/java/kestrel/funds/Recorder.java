@@ -239,9 +239,9 @@ public final class Recorder {
         state.receipts.dropOldestPage();
     }
 
-    void noteSequence(long session, long sequence, long date) {
-        Change.SEQUENCE_NOTED.start(body).varint(session).varint(sequence).varint(date);
-        state.receipts.cutoffs.noteSequence(session, sequence, date);
+    void noteSequence(long keyTag, long session, long sequence, long date) {
+        Change.KEYS_SEQUENCE_NOTED.start(body).varint(keyTag).varint(session).varint(sequence).varint(date);
+        state.receipts.cutoffs.noteSequence(keyTag, session, sequence, date);
     }
 
     void noteCutoff(long session, long account, int pair, long micros, long date) {

@@ -139,7 +139,7 @@ final class RepeatCheck {
 
     /** Makes a retry of a FIX message that its session has gone past. Call it as requests come, as accounts are decided out of order. */
     void onArrival(Attachment from, Request request) {
-        if (request.isResentInSession() && receipts.cutoffs.hasPassed(nameOf(from), request.get(OrderField.SEQUENCE))) {
+        if (request.isResentInSession() && receipts.cutoffs.hasPassed(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE))) {
             request.resent = true;
         }
     }
@@ -166,7 +166,11 @@ final class RepeatCheck {
 
     /** Unlike its short number, it outlasts an eviction. */
     private static long nameOf(Attachment session) {
-        return session.throttle.keyTag * ODD + session.sessionId;
+        return nameOf(session.throttle.keyTag, session.sessionId);
+    }
+
+    static long nameOf(long keyTag, long sessionId) {
+        return keyTag * ODD + sessionId;
     }
 
     /** Releases before 0.6.0 noted no cutoffs, so their last batch counts as one for every account. */
@@ -205,7 +209,7 @@ final class RepeatCheck {
 
     private void noteSequence(Attachment from, Request request) {
         if (request.get(OrderField.SEQUENCE) != 0) {
-            recorder.noteSequence(nameOf(from), request.get(OrderField.SEQUENCE), seconds);
+            recorder.noteSequence(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE), seconds);
         }
     }
 

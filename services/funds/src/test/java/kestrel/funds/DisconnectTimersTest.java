@@ -20,6 +20,7 @@ import kestrel.protocol.funds.AccountReply.TimerState.State;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.Envelope;
 import org.junit.jupiter.api.Test;
 
 class DisconnectTimersTest extends Story {
@@ -45,6 +46,27 @@ class DisconnectTimersTest extends Story {
         answers(buy(3, BTC_USD, 1, 1));
         passMillis(6000);
         assertThat(openIds()).containsExactlyInAnyOrder(2L, 3L);
+    }
+
+    @Test
+    void noNameReachesAnotherKeysTimer() {
+        answers(buy(1, BTC_USD, 1, 1));
+        start(0, 300);
+        for (int step = 0; step < 2; step++) {
+            for (int key = 0; key < 20; key++) {
+                Key other = new Key("other" + key, "", Key.Access.TRADE, ANN, ANN);
+                long name = Envelope.keyTagOf(FakeVenue.OPERATOR) ^ Envelope.keyTagOf(other);
+                Call call = step == 0 ? named(Step.START, name, 0, 60_000 + key) : named(Step.STOP, name, 1, 0);
+                assertThat(new FakeClient(venue, 0, other, 1).ask(call))
+                        .isEqualTo(step == 0 ? running(1, 60_000 + key) : stopped(2));
+            }
+            // The second successor has loaded a snapshot.
+            failOver();
+            failOver();
+        }
+        assertThat(renew(1)).isEqualTo(running(1, 300));
+        passMillis(400);
+        assertThat(openIds()).isEmpty();
     }
 
     @Test

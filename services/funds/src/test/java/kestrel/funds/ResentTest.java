@@ -14,6 +14,8 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Fate;
+import kestrel.protocol.Key;
+import kestrel.protocol.funds.Envelope;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are sent again, or come late. */
@@ -135,6 +137,18 @@ class ResentTest extends Story {
                 .containsOnly("overtaken");
         assertThat(answers(buy(1, BTC_USD, 1, 1).with(ONCE), order(2, UNDATED))).containsOnly("repeated");
         assertThat(openIds()).isEmpty();
+    }
+
+    @Test
+    void noSessionOfAnotherKeyCountsAsThisOne() {
+        Key key = new Key("other", "", Key.Access.TRADE, BOB, BOB);
+        long apart = RepeatCheck.nameOf(Envelope.keyTagOf(FakeVenue.OPERATOR), client.session)
+                - RepeatCheck.nameOf(Envelope.keyTagOf(key), 0);
+        FakeClient.attached(venue, 0, key, apart).send(numbered(of(BOB, massCancel(1, BTC_USD)), 1000));
+        venue.run();
+        failOver();
+
+        assertThat(answers(resentAs(2, buy(2, BTC_USD, 1, 1), group.micros))).containsExactly("locked 1");
     }
 
     @Test

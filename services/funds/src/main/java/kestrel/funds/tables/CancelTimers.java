@@ -47,8 +47,9 @@ public final class CancelTimers {
         return timers.size();
     }
 
+    /** Clients choose the names, so two keys' timers can have the same key words. */
     public int find(long keyTag, long name, long account) {
-        return timers.find(account, keyTag ^ name);
+        return timers.findWith(account, keyTag ^ name, KEY_TAG, keyTag);
     }
 
     public int start(long keyTag, long name, long account, long timeoutMillis) {

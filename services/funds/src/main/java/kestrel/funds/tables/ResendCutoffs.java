@@ -17,6 +17,9 @@ public final class ResendCutoffs {
     /** No request can name it. */
     public static final long EVERY_ACCOUNT = 0;
 
+    /** In place of a key's tag, in the rows that 0.6.0-SNAPSHOT left. */
+    public static final long ANY_KEY = 0;
+
     private static final long KEPT_SECONDS = 2 * Fate.MIN_WINDOW_SECONDS;
 
     /** As a receipt's. */
@@ -29,6 +32,7 @@ public final class ResendCutoffs {
     /** Of the latest mass cancel that {@link #SESSION} did not send. */
     private static final int OTHERS_MICROS = 3;
 
+    /** By hash and key, since another key could choose a session with the same hash. */
     private final RecordTable sessions;
     /** The latest, by account and pair. */
     private final RecordTable massCancels;
@@ -46,8 +50,9 @@ public final class ResendCutoffs {
     }
 
     /** Numbers that are far apart lie on two sides of a reset. */
-    public boolean hasPassed(long session, long sequence) {
-        long lead = sessions.get(sessions.find(session, 0), SEQUENCE) - sequence;
+    public boolean hasPassed(long keyTag, long session, long sequence) {
+        int row = sessions.find(session, keyTag);
+        long lead = sessions.get(row != NONE ? row : sessions.find(session, ANY_KEY), SEQUENCE) - sequence;
         return lead > 0 && lead <= Integer.MAX_VALUE;
     }
 
@@ -56,9 +61,9 @@ public final class ResendCutoffs {
                 || othersMicros(session, account, Request.ALL_PAIRS) >= sinceMicros;
     }
 
-    public void noteSequence(long session, long sequence, long date) {
-        if (!hasPassed(session, sequence)) {
-            int row = sessions.findOrInsert(session, 0);
+    public void noteSequence(long keyTag, long session, long sequence, long date) {
+        if (!hasPassed(keyTag, session, sequence)) {
+            int row = sessions.findOrInsert(session, keyTag);
             sessions.set(row, SEQUENCE, sequence);
             sessions.set(row, DATE, date);
         }

@@ -77,8 +77,9 @@ public final class Historian implements Agent {
     private final Map<String, ShardRecord> records = new ConcurrentHashMap<>();
     private final List<Asked> waiting = new ArrayList<>();
     private final List<Asked> running = new ArrayList<>();
+    private final FailedReads failedReads = new FailedReads();
     // Each belongs to one worker.
-    private final LogFiles indexed = new LogFiles();
+    private final LogFiles indexed = new LogFiles().telling(failedReads.of(ServiceNames.SETTLEMENT));
     private final LogFiles searched = new LogFiles();
     private final ReversedTrades reversed = new ReversedTrades();
     private final StretchReader lookUp;
@@ -95,7 +96,7 @@ public final class Historian implements Agent {
                 new Checkpoints(host, new Folder(indexFolder.disk(), Checkpoints.FOLDER, indexFolder.clusterId()));
         lookUp = new StretchReader(indexFolder);
         this.indexFolder = indexFolder;
-        orderIndexer = new OrderIndexer(host, this::recordOf);
+        orderIndexer = new OrderIndexer(host, this::recordOf, failedReads);
         host.mesh().onCall(MessageType.SEARCH, (question, answer) -> {
             if (waiting.size() + running.size() < MAX_SEARCHES) {
                 waiting.add(new Asked(question, answer, host.platform().nanos() + WAIT_NANOS));
@@ -120,6 +121,7 @@ public final class Historian implements Agent {
     /** The index asks for no turns of its own, since a process never rests for long. */
     @Override
     public long step(long nowNanos) {
+        failedReads.tell(host);
         if (nowNanos >= indexAt) {
             extendIndex(nowNanos);
         }
@@ -213,6 +215,7 @@ public final class Historian implements Agent {
     }
 
     private Page find(Asked asked, Segments segments) {
+        searched.telling(failedReads.of(asked.service));
         if (asked.service.equals(ServiceNames.SETTLEMENT)) {
             return searchLedger(asked.search, searched.open(segments, archive::segments, asked.end));
         }

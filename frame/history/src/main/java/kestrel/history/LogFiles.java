@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.log.Block;
@@ -35,6 +36,7 @@ final class LogFiles {
     private @Nullable Segments own;
     private Supplier<@Nullable Segments> archive = () -> null;
     private @Nullable Segments archived;
+    private LongConsumer onUnreadable = _ -> {};
     private long end;
 
     /** Starts on a log whose files hold everything before {@code stored}. */
@@ -44,6 +46,12 @@ final class LogFiles {
         archived = null;
         end = stored;
         block.clear();
+        return this;
+    }
+
+    /** Has each position that is {@link Unreadable} told, whatever the reader then makes of it. */
+    LogFiles telling(LongConsumer listener) {
+        onUnreadable = listener;
         return this;
     }
 
@@ -118,6 +126,7 @@ final class LogFiles {
                 archived = archive.get();
                 if (!loadArchived(position, chain, wantedBytes)) {
                     block.clear();
+                    onUnreadable.accept(position);
                     throw new Unreadable(position);
                 }
             }

@@ -21,6 +21,7 @@ final class OrderIndexer {
 
     private final Host host;
     private final Function<String, ShardRecord> records;
+    private final FailedReads failedReads;
     /** By service, how many segments its log had sealed when it was last indexed. */
     private final Map<String, Long> sealed = new HashMap<>();
     // Both belong to the worker.
@@ -31,7 +32,8 @@ final class OrderIndexer {
     private int running;
     private boolean failing;
 
-    OrderIndexer(Host host, Function<String, ShardRecord> records) {
+    OrderIndexer(Host host, Function<String, ShardRecord> records, FailedReads failedReads) {
+        this.failedReads = failedReads;
         this.host = host;
         this.records = records;
     }
@@ -64,7 +66,7 @@ final class OrderIndexer {
         worker = worker != null ? worker : host.platform().newWorker("order-index");
         ShardRecord record = records.apply(service);
         running++;
-        worker.submit(() -> index(record, files.open(own, record.archive()::segments, stored)), problem -> {
+        worker.submit(() -> index(record, files.open(own, record.archive()::segments, stored).telling(failedReads.of(service))), problem -> {
             running--;
             if (!problem.isEmpty()) {
                 sealed.remove(service);

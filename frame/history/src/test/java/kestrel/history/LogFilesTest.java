@@ -3,6 +3,8 @@ package kestrel.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -26,9 +28,11 @@ class LogFilesTest {
         Log.beginAt(own, new Cursor(end, Cursor.START.chain()));
         disk.open(new Segments(own).path(end))
                 .write(Segments.HEADER_BYTES, stranger, Segments.HEADER_BYTES, stranger.length - Segments.HEADER_BYTES);
-        LogFiles files = new LogFiles().open(new Segments(own), () -> null, Long.MAX_VALUE);
+        List<Long> told = new ArrayList<>();
+        LogFiles files = new LogFiles().telling(told::add).open(new Segments(own), () -> null, Long.MAX_VALUE);
 
         assertThat(files.at(0, LogFiles.BULK_BYTES).end()).isEqualTo(end);
         assertThatThrownBy(() -> files.at(end, LogFiles.BULK_BYTES)).isInstanceOf(LogFiles.Unreadable.class);
+        assertThat(told).containsExactly(end);
     }
 }

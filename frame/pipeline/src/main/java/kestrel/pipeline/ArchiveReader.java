@@ -1,6 +1,7 @@
 package kestrel.pipeline;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import kestrel.log.Archive;
 import kestrel.log.Block;
@@ -94,6 +95,19 @@ final class ArchiveReader {
             at = next;
         }
         return at;
+    }
+
+    /** Where reading fails on the way through a position, from the last file before it that has a header, or else from {@code first}. */
+    Optional<Cursor> failureBy(ArchivePolicy policy, Cursor first, long position, long end) {
+        Segments listed = archive.relisted();
+        files = listed;
+        Cursor from = listed.starts().subSet(first.position(), false, position, true).reversed().stream()
+                .map(listed::startCursor)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(first);
+        return Optional.of(readOn(policy, from, end, position + 1 - from.position()))
+                .filter(reached -> reached.position() <= position);
     }
 
     /** Where the archive first fails after a backup, or {@link #NO_GAP}. It looks for none once the time is up. */

@@ -1,8 +1,10 @@
 package kestrel.pipeline;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,6 +31,9 @@ final class ArchiveScrubber {
     /** An archive only grows, so passes are spaced to take at most a tenth of the time. */
     private static final int REST_PER_WORK = 9;
 
+    /** A client can make a read fail anywhere. The pass that follows finds what there is no room for. */
+    private static final int MAX_FAILED_READS = 64;
+
     private record Loss(Cursor first, Outcome.Lost lost, boolean isOwed) {}
 
     private final Host host;
@@ -43,9 +48,13 @@ final class ArchiveScrubber {
     private final long intervalNanos;
     /** The gaps that no copy can fill, by their first positions. */
     private final TreeMap<Long, Loss> losses = new TreeMap<>();
+    /** Where reads have failed. These go ahead of the pass, which may take days to get there. */
+    private final TreeSet<Long> failedReads = new TreeSet<>();
 
     /** How far the pass has verified, or null until it knows where to begin. */
     private @Nullable Cursor cursor;
+    /** Where the last pass began. */
+    private Cursor firstCursor = Cursor.START;
     /** No copy has anything before this that is wanted. */
     private long start = Long.MAX_VALUE;
     /** What lies before this, this copy has never had. */
@@ -121,6 +130,9 @@ final class ArchiveScrubber {
     /** The same, unless the place is known to be lost or expired. */
     void suspect(long position) {
         suspected |= expects(position);
+        if ((cursor == null || expects(position)) && failedReads.size() < MAX_FAILED_READS) {
+            failedReads.add(position);
+        }
     }
 
     boolean expects(long position) {
@@ -148,10 +160,35 @@ final class ArchiveScrubber {
             begin(nowNanos, policy, log, end);
         } else if (isPointStale()) {
             movePoint(cursor);
+        } else if (!mending && !failedReads.isEmpty()) {
+            checkFailedRead(policy, failedReads.removeFirst(), cursor, end);
         } else {
             checkNext(nowNanos, policy, cursor, end);
         }
         return busy ? Agent.IDLE : Math.max(dueAt, Upkeep.nextTick(nowNanos));
+    }
+
+    /** The reader's position may have been no entry's, so only a read from the file's start shows damage. */
+    private void checkFailedRead(ArchivePolicy policy, long position, Cursor reached, long end) {
+        Cursor first = firstCursor;
+        boolean isExpected = position < end && expects(position);
+        busy = true;
+        onWorker(() -> isExpected ? reader.failureBy(policy, first, position, end) : Optional.<Cursor>empty(), failure -> {
+            resume(0);
+            if (failure.isPresent() && expects(failure.get().position())) {
+                goBackTo(failure.get());
+            } else {
+                // So that reads which keep failing do not hold up the pass.
+                checkNext(host.platform().nanos(), policy, reached, end);
+            }
+        });
+    }
+
+    /** The archive is not whole until the pass has got from there to its end. */
+    private void goBackTo(Cursor gap) {
+        cursor = cursor != null && cursor.position() > gap.position() ? gap : cursor;
+        verified = Math.min(verified, gap.position());
+        mending = true;
     }
 
     /** Only a gap moves it back. */
@@ -219,6 +256,7 @@ final class ArchiveScrubber {
     private void beginAt(Cursor first, boolean isOrigin, long end) {
         boolean lacked = lacksStart(policies.get());
         cursor = first;
+        firstCursor = first;
         start = first.position();
         startsAtOrigin = isOrigin;
         verified = Math.max(verified, start);
@@ -316,9 +354,7 @@ final class ArchiveScrubber {
             losses.put(position, new Loss(loss.first(), lost, gap.isOwed()));
         } else if (!(outcome instanceof Outcome.Failed)) {
             losses.remove(position);
-            cursor = cursor != null && cursor.position() > position ? loss.first() : cursor;
-            verified = Math.min(verified, position);
-            mending = true;
+            goBackTo(loss.first());
         }
         retryLater();
     }
@@ -378,6 +414,7 @@ final class ArchiveScrubber {
             if (reached.isPresent() && !reached.get().equals(from)) {
                 verifyFrom(policy, reached.get(), end, done);
             } else {
+                suspect(from.position());
                 failVerifying(reached.isPresent() ? Damage.gapAt(from.position()) : Damage.UNREACHABLE, done);
             }
         });

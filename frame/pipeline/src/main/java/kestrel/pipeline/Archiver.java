@@ -118,6 +118,10 @@ final class Archiver {
         return kind == ArchiveKind.SHARD ? Wholeness.WHOLE : judge(log);
     }
 
+    void suspect(long position) {
+        scrubber.suspect(position);
+    }
+
     /** See {@link Store#confirmsLack}. */
     boolean confirmsLack(Log log, List<Long> holes) {
         holes.forEach(scrubber::suspect);

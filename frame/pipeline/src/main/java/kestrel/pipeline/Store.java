@@ -364,6 +364,15 @@ public final class Store<M extends StateMachine> {
         }
     }
 
+    /** Neither the log nor its archive could be read there. */
+    public void suspectDamage(long position) {
+        if (log != null && position >= log.start()) {
+            suspectDamage();
+        } else if (archiver != null) {
+            archiver.suspect(position);
+        }
+    }
+
     /** For a process that is stopping: blocks until the whole log is on disk. */
     public void sync() {
         if (log != null) {

@@ -89,6 +89,37 @@ class ArchivingTest {
                 >= twins.getFirst().status().start());
     }
 
+    /** The other twin is away, so nothing is mended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailedReadOfAnOldFileCountsAtOnceAndThroughARestartIfTheFileIsDamaged(boolean damaged) {
+        start(false);
+        for (int round = 0; round < 18; round++) {
+            record();
+        }
+        awaitTrimming();
+        stop();
+        long old = List.copyOf(new Segments(new Folder(ofA, "ledger", 1)).starts()).get(40);
+        if (damaged) {
+            ofA.flipBit(ofA.files("ledger").get(40), Segments.HEADER_BYTES + 50, 0);
+        }
+        rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
+        Wholeness wanted = damaged ? Wholeness.ARCHIVE_HOLE : Wholeness.WHOLE;
+
+        Tape first = rig.twin("a", ofA);
+        rig.world.host("a").post(() -> first.store().suspectDamage(old + 200));
+        rig.await(() -> first.status().whole() || first.status().wholeness().isHole());
+        assertThat(first.status().wholeness()).isEqualTo(wanted);
+        rig.runMillis(1000);
+        stop();
+
+        Tape second = rig.twin("a", ofA);
+        rig.runMillis(5000);
+        assertThat(second.status().wholeness()).isEqualTo(wanted);
+        twins = List.of(second, rig.twin("b", ofB));
+        awaitAll(Wholeness.WHOLE);
+    }
+
     @Test
     void emptyStorageThatIsMountedBeforeAnythingWasArchivedIsUsed() {
         start(true);

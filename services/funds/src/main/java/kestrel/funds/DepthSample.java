@@ -4,20 +4,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Orders;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
 /**
  * Estimates how many resting orders a taker would meet. Funds keeps no books, since every order would pay for them. It
- * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between.
+ * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between. Of evenly
+ * spaced ladders, one level stands for each side's.
  */
 final class DepthSample {
     private static final int SAMPLES = 1024;
     private static final long KEEP_NANOS = 200_000_000;
 
-    /** @param rank rises as the price gets worse for a taker */
-    private record Sample(int book, long rank, long lots) implements Comparable<Sample> {
+    /**
+     * @param rank rises as the price gets worse for a taker
+     * @param weight how many it stands for
+     */
+    private record Sample(int book, long rank, long lots, long weight) implements Comparable<Sample> {
         @Override
         public int compareTo(Sample other) {
             int order = book != other.book ? Integer.compare(book, other.book) : Long.compare(rank, other.rank);
@@ -26,23 +32,28 @@ final class DepthSample {
     }
 
     private final Orders orders;
+    private final Ladders ladders;
     private final Waiters clock;
     private final List<Sample> samples = new ArrayList<>();
     /** For each side of each pair, where its samples start and the rank of the first. */
     private int[] starts = {};
 
     private long[] bestRanks = {};
-    private int spacing;
+    /** For each sample, and for the end, what the samples before it stand for. */
+    private long[] weightsBefore = {};
+
+    private long margin;
     private long staleNanos;
 
-    DepthSample(Orders orders, Waiters clock) {
+    DepthSample(Orders orders, Ladders ladders, Waiters clock) {
+        this.ladders = ladders;
         this.orders = orders;
         this.clock = clock;
     }
 
     /** A book may hold this many orders without any being seen. */
     long margin() {
-        return 2L * spacing;
+        return margin;
     }
 
     /** For an order, or a replace whose side is set. */
@@ -69,10 +80,10 @@ final class DepthSample {
             if (sample.book != book || sample.rank > limit) {
                 break;
             }
-            long whole = Math.min(spacing, lotsLeft / sample.lots);
+            long whole = Math.min(sample.weight, lotsLeft / sample.lots);
             met += whole;
             lotsLeft -= whole * sample.lots;
-            if (whole < spacing) {
+            if (whole < sample.weight) {
                 break;
             }
         }
@@ -83,8 +94,8 @@ final class DepthSample {
     long ordersWithinPriceOf(Request taker) {
         int book = bookOf(taker);
         // No sample has so many lots, so this gives the place after the last that is within the price.
-        int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE));
-        return (long) (end - starts[book]) * spacing;
+        int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE, 0));
+        return weightsBefore[end] - weightsBefore[starts[book]];
     }
 
     /** The side of its pair that it takes from. */
@@ -94,17 +105,13 @@ final class DepthSample {
 
     private void take() {
         staleNanos = clock.now() + KEEP_NANOS;
-        spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
         samples.clear();
-        // The clock's nanoseconds choose the slots, so that no client can place its orders between them.
-        for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
-                Side side = orders.side(slot);
-                long lots = Math.clamp(orders.openLots(slot), 1, Long.MAX_VALUE - 1);
-                samples.add(new Sample(book(orders.pair(slot), side), rank(side, orders.price(slot)), lots));
-            }
-        }
+        margin = 2 * (sampleOrders() + sampleLevels());
         samples.sort(null);
+        weightsBefore = new long[samples.size() + 1];
+        for (int i = 0; i < samples.size(); i++) {
+            weightsBefore[i + 1] = weightsBefore[i] + samples.get(i).weight;
+        }
         int books = samples.isEmpty() ? 0 : samples.getLast().book + 1;
         starts = new int[books];
         bestRanks = new long[books];
@@ -113,6 +120,38 @@ final class DepthSample {
             starts[samples.get(i).book] = i;
             bestRanks[samples.get(i).book] = samples.get(i).rank;
         }
+    }
+
+    /** Returns the most that a sample stands for. */
+    private long sampleOrders() {
+        int spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
+        for (int slot = firstSlot(spacing); slot < orders.slotLimit(); slot += spacing) {
+            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
+                add(orders.pair(slot), orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
+            }
+        }
+        return spacing;
+    }
+
+    /** Returns the same. */
+    private long sampleLevels() {
+        int spacing = Math.ceilDiv(ladders.slotLimit(), SAMPLES / 2);
+        for (int slot = firstSlot(spacing); slot < ladders.slotLimit(); slot += spacing) {
+            ladders.pickLevels(
+                    slot,
+                    clock.now() + slot / spacing,
+                    (pair, side, price, lots, levels) -> add(pair, side, price, lots, (long) spacing * levels));
+        }
+        return ladders.size() == 0 ? 0 : (long) spacing * Ladder.MAX_LEVELS;
+    }
+
+    /** The clock's nanoseconds choose the slots, so that no client can place its orders between them. */
+    private int firstSlot(int spacing) {
+        return 1 + (int) (clock.now() % spacing);
+    }
+
+    private void add(int pair, Side side, long price, long lots, long weight) {
+        samples.add(new Sample(book(pair, side), rank(side, price), Math.clamp(lots, 1, Long.MAX_VALUE - 1), weight));
     }
 
     private static long worstRank(Request taker) {

@@ -16,7 +16,7 @@ final class Sweeps {
     private static final long MAX_OWN_ORDERS = 1000;
 
     private static final long LARGE = 16_384;
-    /** Takers use the books up, so with fewer open orders than this all of them together can do little. */
+    /** Takers use the books up, so with fewer orders and levels than this all of them together can do little. */
     private static final int DEEP_VENUE_ORDERS = 1 << 17;
 
     private final FundsState state;
@@ -30,7 +30,7 @@ final class Sweeps {
         this.state = state;
         this.context = context;
         this.waiters = waiters;
-        depth = new DepthSample(state.orders, waiters);
+        depth = new DepthSample(state.orders, state.quotes.ladders, waiters);
     }
 
     /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */
@@ -38,7 +38,7 @@ final class Sweeps {
         if (taker.tif == TimeInForce.FOK) {
             return reachOfFok(taker);
         }
-        if (state.orders.size() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
+        if (state.places() < DEEP_VENUE_ORDERS || taker.tif == TimeInForce.POST_ONLY || !depth.crosses(taker)) {
             return 0;
         }
         if (state.phases.of(taker.pair).collects()) {

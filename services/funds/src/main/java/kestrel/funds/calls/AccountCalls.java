@@ -121,11 +121,12 @@ public final class AccountCalls {
                 if (!finder.isReady(read.account())) {
                     return null;
                 }
-                Reason obstacle = charge();
+                Reason obstacle = whyNot();
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
                 orders = finder.startReading(read.account(), read.pair());
+                throttle.chargeRows(Throttle.Kind.CALL, orders.mostRows());
                 cursor = context.resultsCursor();
             } else if (!finder.follows(orders)) {
                 return new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
@@ -153,9 +154,8 @@ public final class AccountCalls {
             }
         }
 
-        private @Nullable Reason charge() {
-            int count = finder.count(read.account(), read.pair());
-            if (count > AccountCall.ReadOrders.MAX_ROWS) {
+        private @Nullable Reason whyNot() {
+            if (finder.count(read.account(), read.pair()) > AccountCall.ReadOrders.MAX_ROWS) {
                 return Reason.TOO_MANY_ORDERS;
             }
             // The cursor would lie among the events of an order that is in no list.
@@ -163,12 +163,7 @@ public final class AccountCalls {
                 return Reason.RESULTS_PENDING;
             }
             // Many calls can be admitted before the first of them is charged for.
-            if (throttle.isInDebt(Throttle.Kind.CALL)) {
-                return Reason.RATE_LIMITED;
-            }
-            throttle.chargeRows(Throttle.Kind.CALL, count);
-
-            return null;
+            return throttle.isInDebt(Throttle.Kind.CALL) ? Reason.RATE_LIMITED : null;
         }
     }
 }

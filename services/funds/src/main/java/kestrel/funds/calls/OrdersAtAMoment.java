@@ -26,6 +26,10 @@ final class OrdersAtAMoment {
         Arrays.setAll(answered, state.lanes::answered);
     }
 
+    int mostRows() {
+        return slots.length;
+    }
+
     int parts(int rowsPerPart) {
         return Math.max(1, Math.ceilDiv(slots.length, rowsPerPart));
     }

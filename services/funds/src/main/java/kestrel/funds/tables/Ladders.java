@@ -38,6 +38,12 @@ public final class Ladders {
     private static final int FILLED_VALUE = 4;
     private static final int LEVEL_WORDS = 5;
 
+    @FunctionalInterface
+    public interface Picked {
+        /** @param levels how many the side has, with any that have filled since its last change */
+        void accept(int pair, Side side, long price, long openLots, int levels);
+    }
+
     private final RecordTable rows;
 
     public Ladders(Memory memory) {
@@ -46,6 +52,10 @@ public final class Ladders {
 
     public int size() {
         return rows.size();
+    }
+
+    public int slotLimit() {
+        return rows.slotLimit();
     }
 
     public int find(long account, int pair) {
@@ -138,6 +148,18 @@ public final class Ladders {
                             0,
                             true));
                 }
+            }
+        }
+    }
+
+    /** Gives one level of each side, which the number chooses, unless that has filled. The slot need not be in use. */
+    public void pickLevels(int ladder, long number, Picked action) {
+        for (Side side : Side.values()) {
+            int levels = (int) rows.get(ladder, COUNT + side.ordinal());
+            int at = start(ladder, side) + Math.floorMod(number, Math.max(1, levels)) * LEVEL_WORDS;
+            long open = levels == 0 ? 0 : rows.get(ladder, at + TOTAL) - rows.get(ladder, at + FILLED);
+            if (open > 0) {
+                action.accept((int) rows.keyB(ladder), side, rows.get(ladder, at + PRICE), open, levels);
             }
         }
     }

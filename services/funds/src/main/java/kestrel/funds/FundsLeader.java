@@ -105,7 +105,7 @@ final class FundsLeader implements Leadership {
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
         strayBalances = new StrayBalances(state, capacity, waiters);
-        operators = new OperatorActions(state, context, recorder, outbox, reversals, prompts, this::configure);
+        operators = new OperatorActions(state, context, recorder, outbox, reversals, prompts, waiters, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);

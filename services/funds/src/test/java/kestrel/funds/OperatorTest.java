@@ -166,10 +166,45 @@ class OperatorTest extends Story {
         operate(new IssueKey(wide));
         for (int account = 1; account <= 1024; account++) {
             assertThat(operate(wide, new SetFrozen(account, true))).isEmpty();
+            passMillis(50);
         }
         assertThat(operate(wide, new SetFrozen(5000, true))).contains("1024 accounts");
         assertThat(operate(wide, new SetFrozen(1, true))).isEmpty();
         assertThat(operate(new SetFrozen(5000, true))).isEmpty();
+    }
+
+    @Test
+    void aFirmsFreezeThatChangesNothingMakesNoVersion() {
+        operate(new IssueKey(CLIENT_TRAFFIC));
+        operate(new SetFrozen(BOB, true));
+        for (SetFrozen set : List.of(new SetFrozen(ANN, true), new SetFrozen(BOB, true), new SetFrozen(ANN, false))) {
+            Reply first = ask(CLIENT_TRAFFIC, set);
+            assertThat(ask(CLIENT_TRAFFIC, set)).isInstanceOf(Reply.Decided.class).isEqualTo(first);
+        }
+    }
+
+    @Test
+    void aFirmsVersionsArePacedAndItsUnfreezesHoldUpNoFreeze() {
+        Key wide = new Key("wide", Key.hash("secret"), Key.Access.RISK, 1, Long.MAX_VALUE);
+        operate(new IssueKey(wide));
+        operate(new IssueKey(CLIENT_TRAFFIC));
+        int before = venue.operations().size();
+        for (int turn = 0; turn < 1000; turn++) {
+            assertThat(operate(wide, new SetFrozen(ANN, true))).isEmpty();
+            ask(wide, new SetFrozen(ANN, false));
+            venue.advanceMillis(1);
+        }
+        assertThat(venue.operations().size() - before).isBetween(40, 80);
+
+        before = venue.operations().size();
+        for (int account = 100; account < 1000; account++) {
+            ask(wide, new SetFrozen(account, true));
+        }
+        assertThat(venue.operations().size() - before).isBetween(10, 30);
+        assertThat(ask(wide, new SetFrozen(99, true))).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(BOB, true))).isEmpty();
+        passMillis(50);
+        assertThat(operate(wide, new SetFrozen(99, true))).isEmpty();
     }
 
     @Test

@@ -2,6 +2,9 @@ package kestrel.funds.calls;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.funds.Waiters;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -42,6 +45,7 @@ public final class OperatorActions {
     /** The venue travels whole, in one message. */
     private static final int MAX_VENUE_BYTES = Envelope.MAX_MESSAGE_BYTES * 3 / 4;
 
+    /** Of each key. */
     private static final int MAX_WAITING_UNFREEZES = 1024;
 
     /** Freezes take room in the venue, which one firm must not use up. */
@@ -49,7 +53,8 @@ public final class OperatorActions {
 
     private record Unfreeze(long keyTag, long operationId, long account) {}
 
-    private final SequencedSet<Unfreeze> waitingUnfreezes = new LinkedHashSet<>();
+    private final Map<Long, SequencedSet<Unfreeze>> waitingUnfreezesByKey = new TreeMap<>();
+    private final FirmPace pace;
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -67,7 +72,9 @@ public final class OperatorActions {
             Outbox outbox,
             ReversalSteps reversals,
             Prompts prompts,
+            Waiters clock,
             Consumer<Venue> configure) {
+        pace = new FirmPace(clock);
         this.prompts = prompts;
         this.reversals = reversals;
         this.state = state;
@@ -103,6 +110,7 @@ public final class OperatorActions {
                 version = switch (call.operation()) {
                     case ReverseTrade reversal -> reversals.reverse(key.id(), call.operationId(), reversal);
                     case WithReference both -> carryOutSteps(key, both, venue);
+                    case SetFrozen set when !key.isVenues() -> carryOutForFirm(key, set, venue);
                     default -> carryOut(key, call.operation(), venue);
                 };
             } catch (Declined declined) {
@@ -180,9 +188,6 @@ public final class OperatorActions {
     private long carryOut(Key key, Operation operation, Venue venue) {
         requireActive(operation);
         Venue next = RetiredKeys.dropOldest(venue, operation.applyTo(venue));
-        if (operation instanceof SetFrozen set && !key.isVenues()) {
-            requireFirmMay(key, set);
-        }
         if (operation instanceof SetFrozen set
                 && next.frozen().size() < venue.frozen().size()
                 && !hasHeardOfFreeze(venue, set.account())) {
@@ -245,9 +250,25 @@ public final class OperatorActions {
                         .allMatch(pair -> pair.state() == PairState.HALTED || pair.state() == PairState.CANCEL_ONLY);
     }
 
-    private void requireFirmMay(Key key, SetFrozen set) {
+    private long carryOutForFirm(Key key, SetFrozen set, Venue venue) {
         long keyTag = Envelope.keyTagOf(key);
         boolean wasFrozen = state.restrictions.isFrozen(set.account());
+        boolean changesNothing = set.frozen() ? wasFrozen && state.freezes.covers(set.account(), keyTag) : !wasFrozen;
+        if (changesNothing && set.account() > Listing.FEE_ACCOUNT) {
+            return venue.version();
+        }
+        if (!pace.allows(keyTag, set.frozen())) {
+            return Decisions.UNDECIDED;
+        }
+        requireFirmMay(keyTag, set, wasFrozen);
+        long version = carryOut(key, set, venue);
+        if (version != Decisions.UNDECIDED) {
+            pace.charge(keyTag, set.frozen(), bytes(venue));
+        }
+        return version;
+    }
+
+    private void requireFirmMay(long keyTag, SetFrozen set, boolean wasFrozen) {
         Declined.unless(
                 set.frozen() || !wasFrozen || state.freezes.isSetOnlyBy(set.account(), keyTag),
                 "account " + set.account()
@@ -260,22 +281,28 @@ public final class OperatorActions {
     /** An unfreeze that waits is tried again and again, and must not undo a freeze that came after it. */
     private void keepOrder(long keyTag, long operationId, SetFrozen set, long version) {
         Unfreeze asked = new Unfreeze(keyTag, operationId, set.account());
+        SequencedSet<Unfreeze> waitingUnfreezes = unfreezesOf(keyTag);
         waitingUnfreezes.remove(asked);
-        if (version == Decisions.UNDECIDED) {
+        if (version == Decisions.UNDECIDED && !set.frozen()) {
             waitingUnfreezes.add(asked);
             if (waitingUnfreezes.size() > MAX_WAITING_UNFREEZES) {
                 decline(waitingUnfreezes.getFirst());
             }
         } else if (set.frozen() && version != Reply.Decided.DECLINED) {
-            waitingUnfreezes.stream()
+            waitingUnfreezesByKey.values().stream()
+                    .flatMap(SequencedSet::stream)
                     .filter(each -> each.account == set.account())
                     .toList()
                     .forEach(this::decline);
         }
     }
 
+    private SequencedSet<Unfreeze> unfreezesOf(long keyTag) {
+        return waitingUnfreezesByKey.computeIfAbsent(keyTag, _ -> new LinkedHashSet<>());
+    }
+
     private void decline(Unfreeze waiting) {
-        waitingUnfreezes.remove(waiting);
+        unfreezesOf(waiting.keyTag).remove(waiting);
         if (state.decisions.find(waiting.keyTag, waiting.operationId) == Decisions.UNDECIDED) {
             recorder.decide(waiting.keyTag, waiting.operationId, Reply.Decided.DECLINED);
         }

@@ -46,6 +46,11 @@ public final class Freezes {
         return hasTag(byAccount.find(account, 0), keyTag);
     }
 
+    /** Whether a freeze by this key would change nothing here. */
+    public boolean covers(long account, long keyTag) {
+        return isSetOnlyBy(account, keyTag) || isSetOnlyBy(account, SHARED);
+    }
+
     public long countSetOnlyBy(long keyTag) {
         return IntStream.range(1, byAccount.slotLimit())
                 .filter(row -> hasTag(row, keyTag))

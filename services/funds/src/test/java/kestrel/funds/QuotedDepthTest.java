@@ -24,9 +24,10 @@ class QuotedDepthTest extends Story {
         transfer("taker", new Row(ANN, USD, 1L << 40));
         Ladder.Builder asks = Ladder.builder();
         IntStream.rangeClosed(1, Ladder.MAX_LEVELS).forEach(price -> asks.ask(price, 1));
+        Ladder ladder = asks.build();
         for (int maker = FIRST_MAKER; maker < FIRST_MAKER + MAKERS; maker++) {
             transfer("maker" + maker, new Row(maker, BTC, Ladder.MAX_LEVELS));
-            client.send(new Request().quote(maker, 1, BTC_USD, asks.build()));
+            client.send(new Request().quote(maker, 1, BTC_USD, ladder));
         }
         passMillis(250);
     }

@@ -176,8 +176,11 @@ class OperatorTest extends Story {
     @Test
     void aFirmsFreezeThatChangesNothingMakesNoVersion() {
         operate(new IssueKey(CLIENT_TRAFFIC));
-        operate(new SetFrozen(BOB, true));
-        for (SetFrozen set : List.of(new SetFrozen(ANN, true), new SetFrozen(BOB, true), new SetFrozen(ANN, false))) {
+        for (int step = 0; step < 3; step++) {
+            SetFrozen set = new SetFrozen(ANN, step != 1);
+            if (step == 2) {
+                operate(set);
+            }
             Reply first = ask(CLIENT_TRAFFIC, set);
             assertThat(ask(CLIENT_TRAFFIC, set)).isInstanceOf(Reply.Decided.class).isEqualTo(first);
         }
@@ -202,7 +205,7 @@ class OperatorTest extends Story {
         }
         assertThat(venue.operations().size() - before).isBetween(10, 30);
         assertThat(ask(wide, new SetFrozen(99, true))).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
-        assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(BOB, true))).isEmpty();
+        assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, true))).isEmpty();
         passMillis(50);
         assertThat(operate(wide, new SetFrozen(99, true))).isEmpty();
     }

@@ -254,7 +254,7 @@ public final class OperatorActions {
         long keyTag = Envelope.keyTagOf(key);
         boolean wasFrozen = state.restrictions.isFrozen(set.account());
         boolean changesNothing = set.frozen() ? wasFrozen && state.freezes.covers(set.account(), keyTag) : !wasFrozen;
-        if (changesNothing && set.account() > Listing.FEE_ACCOUNT) {
+        if (changesNothing) {
             return venue.version();
         }
         if (!pace.allows(keyTag, set.frozen())) {

@@ -66,18 +66,22 @@ final class OrderIndexer {
         worker = worker != null ? worker : host.platform().newWorker("order-index");
         ShardRecord record = records.apply(service);
         running++;
-        worker.submit(() -> index(record, files.open(own, record.archive()::segments, stored).telling(failedReads.of(service))), problem -> {
-            running--;
-            if (!problem.isEmpty()) {
-                sealed.remove(service);
-                if (!failing) {
-                    host.platform()
-                            .note("cannot index " + service + ", so searches will be slow until that works: "
-                                    + problem);
-                }
-            }
-            failing = !problem.isEmpty();
-        });
+        worker.submit(
+                () -> index(
+                        record,
+                        files.open(own, record.archive()::segments, stored).telling(failedReads.of(service))),
+                problem -> {
+                    running--;
+                    if (!problem.isEmpty()) {
+                        sealed.remove(service);
+                        if (!failing) {
+                            host.platform()
+                                    .note("cannot index " + service + ", so searches will be slow until that works: "
+                                            + problem);
+                        }
+                    }
+                    failing = !problem.isEmpty();
+                });
     }
 
     private String index(ShardRecord record, LogFiles log) {

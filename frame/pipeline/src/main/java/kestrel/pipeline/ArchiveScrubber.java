@@ -173,15 +173,17 @@ final class ArchiveScrubber {
         Cursor first = firstCursor;
         boolean isExpected = position < end && expects(position);
         busy = true;
-        onWorker(() -> isExpected ? reader.failureBy(policy, first, position, end) : Optional.<Cursor>empty(), failure -> {
-            resume(0);
-            if (failure.isPresent() && expects(failure.get().position())) {
-                goBackTo(failure.get());
-            } else {
-                // So that reads which keep failing do not hold up the pass.
-                checkNext(host.platform().nanos(), policy, reached, end);
-            }
-        });
+        onWorker(
+                () -> isExpected ? reader.failureBy(policy, first, position, end) : Optional.<Cursor>empty(),
+                failure -> {
+                    resume(0);
+                    if (failure.isPresent() && expects(failure.get().position())) {
+                        goBackTo(failure.get());
+                    } else {
+                        // So that reads which keep failing do not hold up the pass.
+                        checkNext(host.platform().nanos(), policy, reached, end);
+                    }
+                });
     }
 
     /** The archive is not whole until the pass has got from there to its end. */

@@ -99,7 +99,8 @@ class ArchivingTest {
         }
         awaitTrimming();
         stop();
-        long old = List.copyOf(new Segments(new Folder(ofA, "ledger", 1)).starts()).get(40);
+        long old =
+                List.copyOf(new Segments(new Folder(ofA, "ledger", 1)).starts()).get(40);
         if (damaged) {
             ofA.flipBit(ofA.files("ledger").get(40), Segments.HEADER_BYTES + 50, 0);
         }

@@ -96,6 +96,7 @@ public final class JvmOptions {
         // Each GiB that the heap may reach costs 4 MiB of tables at once. These sizes hold all that funds' limits
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
+        String heap = holdsAccounts ? "25g" : role == Role.MATCHING ? "12g" : "6g";
         // The doors make objects for each message, and a pause takes tens of milliseconds among thousands of
         // connections.
         String young = role == Role.GATEWAY ? "192m" : "24m";
@@ -125,7 +126,6 @@ public final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-                """.formatted(
-                        holdsAccounts ? "25g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+                """.formatted(heap, young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

@@ -30,7 +30,7 @@ final class MemoryShares {
             return switch (role) {
                 case FUNDS -> new Need(512 * MIB, 24_064 * MIB);
                 case SETTLEMENT, SPARE -> new Need(256 * MIB, 8_448 * MIB);
-                case MATCHING -> new Need(192 * MIB, 5_120 * MIB);
+                case MATCHING -> new Need(192 * MIB, 11_008 * MIB);
                 case GATEWAY -> new Need(256 * MIB, 0);
             };
         }

@@ -35,7 +35,7 @@ class MemorySharesTest {
 
     @Test
     void onlyItsHeapLimitsAProcessOnALargeHostOrOneOfItsOwn() {
-        assertThat(MemoryShares.of(Role.FUNDS, SMALL, 120 * GIB)).isZero();
+        assertThat(MemoryShares.of(Role.FUNDS, SMALL, 128 * GIB)).isZero();
         ProcessSpec alone = new ClusterPlan(Layout.SMALL).members(1).getFirst();
         assertThat(MemoryShares.ofThisHost(alone, List.of(alone))).isZero();
     }

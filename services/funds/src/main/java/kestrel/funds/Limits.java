@@ -42,8 +42,11 @@ public record Limits(
     /** A small heap leaves more than its part, up to half, since the log's cache does not shrink with it. */
     private static final long LEAST_SPARE_BYTES = 512 << 20;
 
-    /** In a shard, with a price level of its own. */
-    static final int RESTING_ORDER_BYTES = 144;
+    /**
+     * The most in a shard. Beside the order's 80 and a price level's 80, that is what can come later and cannot be refused: 32 in an
+     * auction's index and 56 for its account there, 64 for a part fill, and 16 if its slot goes to a quote's level.
+     */
+    static final int RESTING_ORDER_BYTES = 328;
 
     /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
     static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;

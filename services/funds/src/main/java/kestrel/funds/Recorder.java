@@ -240,7 +240,12 @@ public final class Recorder {
     }
 
     void noteSequence(long keyTag, long session, long sequence, long date) {
-        Change.KEYS_SEQUENCE_NOTED.start(body).varint(keyTag).varint(session).varint(sequence).varint(date);
+        Change.KEYS_SEQUENCE_NOTED
+                .start(body)
+                .varint(keyTag)
+                .varint(session)
+                .varint(sequence)
+                .varint(date);
         state.receipts.cutoffs.noteSequence(keyTag, session, sequence, date);
     }
 

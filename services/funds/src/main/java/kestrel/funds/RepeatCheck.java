@@ -139,7 +139,8 @@ final class RepeatCheck {
 
     /** Makes a retry of a FIX message that its session has gone past. Call it as requests come, as accounts are decided out of order. */
     void onArrival(Attachment from, Request request) {
-        if (request.isResentInSession() && receipts.cutoffs.hasPassed(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE))) {
+        if (request.isResentInSession()
+                && receipts.cutoffs.hasPassed(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE))) {
             request.resent = true;
         }
     }

@@ -1,11 +1,11 @@
 package kestrel.funds;
 
-import kestrel.funds.tables.ResendCutoffs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.funds.tables.EarlierResendNotes.Sending;
+import kestrel.funds.tables.ResendCutoffs;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LadderChange;
@@ -224,7 +224,8 @@ final class Replayer {
                 state.receipts.earlierNotes.noteMassCancel(
                         number(), (int) Decoder.unzigzag(number()), sending(), number() != 0, number());
             case MASS_CANCEL_FORGOTTEN -> state.receipts.earlierNotes.forget(count());
-            case SEQUENCE_NOTED -> state.receipts.cutoffs.noteSequence(ResendCutoffs.ANY_KEY, number(), number(), number());
+            case SEQUENCE_NOTED ->
+                state.receipts.cutoffs.noteSequence(ResendCutoffs.ANY_KEY, number(), number(), number());
             case KEYS_SEQUENCE_NOTED -> state.receipts.cutoffs.noteSequence(number(), number(), number(), number());
             case CUTOFF_NOTED ->
                 state.receipts.cutoffs.noteMassCancel(

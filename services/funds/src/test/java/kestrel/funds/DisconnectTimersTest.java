@@ -19,8 +19,8 @@ import kestrel.protocol.funds.AccountReply.TimerState;
 import kestrel.protocol.funds.AccountReply.TimerState.State;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
-import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
 
 class DisconnectTimersTest extends Story {

@@ -56,6 +56,7 @@ final class FakeVenue {
     final List<FakeClient> clients = new ArrayList<>();
     final List<Batch> batches = new ArrayList<>();
     final List<List<Entry>> shardLogs = new ArrayList<>();
+    final List<Memory> shardMemories = new ArrayList<>();
     final SettlementMachine settlement = new SettlementMachine(new Memory(), SHARDS);
     boolean settlementStopped;
 
@@ -93,7 +94,8 @@ final class FakeVenue {
                 List.of(new Asset(USD, "USD", 2), new Asset(BTC, "BTC", 8), new Asset(ETH, "ETH", 8)),
                 pairs);
         for (int shard = 0; shard < SHARDS; shard++) {
-            shards.add(new MatchingMachine(new Memory()));
+            shardMemories.add(new Memory());
+            shards.add(new MatchingMachine(shardMemories.getLast()));
             shardLogs.add(new ArrayList<>());
         }
         for (int partition = 0; partition < partitions; partition++) {

@@ -182,7 +182,9 @@ class OperatorTest extends Story {
                 operate(set);
             }
             Reply first = ask(CLIENT_TRAFFIC, set);
-            assertThat(ask(CLIENT_TRAFFIC, set)).isInstanceOf(Reply.Decided.class).isEqualTo(first);
+            assertThat(ask(CLIENT_TRAFFIC, set))
+                    .isInstanceOf(Reply.Decided.class)
+                    .isEqualTo(first);
         }
     }
 

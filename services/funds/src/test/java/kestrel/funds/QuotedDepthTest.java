@@ -35,7 +35,8 @@ class QuotedDepthTest extends Story {
     @Test
     void foksThatLookAtEveryLevelGoTwoAtATime() {
         for (int id = 1; id <= 5; id++) {
-            client.send(new Request().limit(ANN, id, BTC_USD, Side.BUY, TimeInForce.FOK, Ladder.MAX_LEVELS, LEVELS + 1));
+            client.send(
+                    new Request().limit(ANN, id, BTC_USD, Side.BUY, TimeInForce.FOK, Ladder.MAX_LEVELS, LEVELS + 1));
         }
 
         venue.turn(0);

@@ -13,9 +13,8 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Call.Transfers.Row;
-import kestrel.protocol.funds.Fate;
-import kestrel.protocol.Key;
 import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
 
 /** Requests that are sent again, or come late. */

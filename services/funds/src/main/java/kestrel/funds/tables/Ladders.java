@@ -40,7 +40,7 @@ public final class Ladders {
 
     @FunctionalInterface
     public interface Picked {
-        /** @param levels how many the side has, with any that have filled since its last change */
+        /** The side has so many {@code levels}, with any that have filled since its last change. */
         void accept(int pair, Side side, long price, long openLots, int levels);
     }
 

@@ -1,0 +1,17 @@
+# An auction within funds' limit ran both twins out of memory
+
+**Found by** a model tester that had not written the code, on real processes with heaps of 128 MiB, and no fault.
+
+**How it showed.** Funds took 415,000 asks, each with its own account and price. One bid crossed them in an auction. Both twins ended with `OutOfMemoryError`, and again at each start.
+
+**Cause.** Funds counted 144 bytes for an order: its row and a level's. Since then a shard had gained an auction's index, the values of part fills and the links of quoted levels.
+All three grow after an order has been accepted, when nothing can be refused.
+
+**Fix.** An order counts as the 328 bytes that it can come to take. A new matching process may have 12 GiB of heap in place of 6, so the default limit of 32 million orders stands.
+A twin that already cannot hold its book needs more heap once, in `jvm/NAME.options`.
+
+**Cost.** A given heap admits 44% of the plain orders that it did: 17 million in the 6 GiB of an existing folder. On a shared host matching gets a larger share, and the other limits fall by a tenth.
+
+**Not counted.** A breaker keeps a row of 64 bytes for each price that has traded within its window, which no count of orders bounds.
+
+**Test.** `BookBytesTest`, which holds the figure against a real shard's memory.

@@ -1,0 +1,63 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC;
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static kestrel.funds.Story.ANN;
+import static kestrel.funds.Story.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.operate.SetPairState;
+import org.junit.jupiter.api.Test;
+
+/** Holds what funds counts for a book against what a real shard takes. */
+class BookBytesTest {
+    private static final int ORDERS = 64_000;
+    private static final int AT_ONCE = 500;
+    private static final long FIRST_SELLER = 10;
+    private static final long TICKS_APART = 2000;
+    /** A shard's pages of levels are few, and come out of the heap's spare part. */
+    private static final long PAGES_BYTES = 2 << 20;
+
+    // No Story, whose check of so many balances would take minutes.
+    private final FakeVenue venue = new FakeVenue(1, Limits.DEFAULT);
+    private final FakeClient client = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 1);
+
+    @Test
+    void anAuctionOfPartlyFilledOrdersWithTheirOwnAccountsAndPricesTakesNoMoreThanIsCounted() {
+        long empty = venue.shardMemories.getFirst().bytes();
+        transfer("buyer", new Row(ANN, USD, 1L << 50));
+        for (long first = FIRST_SELLER; first < FIRST_SELLER + ORDERS; first += AT_ONCE) {
+            transfer(
+                    "sellers" + first,
+                    LongStream.range(first, first + AT_ONCE)
+                            .mapToObj(seller -> new Row(seller, BTC, 2))
+                            .toArray(Row[]::new));
+            for (long seller = first; seller < first + AT_ONCE; seller++) {
+                long price = (FIRST_SELLER + ORDERS - seller) * TICKS_APART;
+                client.send(new Request().limit(seller, 1, BTC_USD, Side.SELL, TimeInForce.GTC, price, 2));
+                client.send(buy(seller, BTC_USD, price, 1));
+            }
+            venue.run();
+        }
+        client.ask(new Call.Operate(1, 1, new SetPairState(BTC_USD, PairState.AUCTION)));
+        client.send(buy(1, BTC_USD, ORDERS * TICKS_APART, 1));
+        venue.run();
+
+        assertThat(venue.groups.getFirst().machine().state().places()).isEqualTo(ORDERS + 1);
+        long counted = BookRoom.bytes(ORDERS + 1, 0);
+        assertThat(venue.shardMemories.getFirst().bytes() - empty).isBetween(counted * 3 / 4, counted + PAGES_BYTES);
+    }
+
+    private void transfer(String batchId, Row... rows) {
+        client.ask(new Call.Transfers(1, batchId, "hash", 0, List.of(rows)));
+    }
+}

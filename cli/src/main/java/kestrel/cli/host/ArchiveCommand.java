@@ -4,14 +4,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.BucketMove;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.HeirDisk;
 import kestrel.cluster.Progress;
+import kestrel.operations.ArchivedBackups;
 import kestrel.platform.Address;
 import kestrel.protocol.Key;
 import org.jspecify.annotations.Nullable;
@@ -78,27 +82,42 @@ public final class ArchiveCommand implements Runnable {
     public void run() {
         ClusterFolder folder = dir.open();
         ArchivePlace place = new ArchivePlace(folder);
+        Optional<BucketSpec> used = place.bucket();
+        String where;
         if (options != null) {
             // The id alone would not do, since a restore keeps it. It does change the secret.
             String own = HexFormat.of().toHexDigits(folder.file().id()) + "-"
                     + Key.hash(folder.spec().secret().get().origin()).substring(0, 8);
-            place.use(spec(options, place.bucket().map(BucketSpec::prefix).orElse(own)));
+            BucketSpec bucket = spec(options, used.map(BucketSpec::prefix).orElse(own));
+            BucketMove move = new BucketMove(folder, bucket);
+            move.check();
+            // A new key must not wait for the folder, but no process may start on a bucket that lacks the ledger.
+            if (used.isPresent()) {
+                move.switchOver();
+            }
+            where = upload(folder, bucket);
+            move.switchOver();
             Progress.say("copy " + place.file() + " to every host; each process uses the bucket from its next start");
-        }
-        if (place.open() instanceof HeirDisk heir && !heir.pendingFolders().isEmpty()) {
-            System.out.println("the old archive is still needed, for " + String.join(", ", heir.pendingFolders()));
-        }
-        Optional<BucketSpec> bucket = place.bucket();
-        if (bucket.isEmpty()) {
-            System.out.println("the archive is in " + folder.archiveDir());
         } else {
-            // Before the upload, since the twins go on trimming.
-            long archived =
-                    folder.names().stream().mapToLong(folder::ledgerStart).max().orElse(0);
-            int copied = place.upload(bucket.get());
-            place.requireLedger(bucket.get(), archived);
-            System.out.println("the archive is in " + bucket.get() + "; segments copied from the folder: " + copied);
+            where = used.map(bucket -> upload(folder, bucket))
+                    .orElse(folder.archiveDir().toString());
         }
+        if (place.open() instanceof HeirDisk heir) {
+            List<String> needed = Stream.concat(
+                            heir.pendingFolders().stream(),
+                            heir.damagedFiles().stream().map(file -> "a sound copy of " + file))
+                    .toList();
+            if (!needed.isEmpty()) {
+                System.out.println("the old archive is still needed, for " + String.join(", ", needed));
+            }
+        }
+        System.out.println("the archive is in " + where);
+    }
+
+    private static String upload(ClusterFolder folder, BucketSpec bucket) {
+        int copied = new BucketMove(folder, bucket).upload();
+        ArchivedBackups.copyTo(bucket, folder);
+        return bucket + "; segments copied from the folder: " + copied;
     }
 
     private static BucketSpec spec(BucketOptions given, String defaultPrefix) {

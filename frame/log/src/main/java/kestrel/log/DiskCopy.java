@@ -17,12 +17,17 @@ public final class DiskCopy {
     }
 
     public static void copy(DiskFile from, long bytes, Disk to, String newPath) {
-        byte[] piece = new byte[(int) Math.min(PIECE_BYTES, bytes)];
         try (DiskFile copy = to.create(newPath)) {
-            for (long at = 0; at < bytes; at += piece.length) {
-                copy.write(at, piece, 0, from.read(at, piece, 0, (int) Math.min(piece.length, bytes - at)));
-                copy.sync();
-            }
+            extend(from, bytes, copy);
+        }
+    }
+
+    /** Adds what a copy lacks of a file's first bytes. */
+    public static void extend(DiskFile from, long bytes, DiskFile copy) {
+        byte[] piece = new byte[(int) Math.min(PIECE_BYTES, bytes)];
+        for (long at = copy.size(); at < bytes; at += piece.length) {
+            copy.write(at, piece, 0, from.read(at, piece, 0, (int) Math.min(piece.length, bytes - at)));
+            copy.sync();
         }
     }
 }

@@ -181,6 +181,10 @@ public final class Segments {
     }
 
     void writeHeader(DiskFile file, Cursor start) {
+        writeHeader(folder, file, start);
+    }
+
+    static void writeHeader(Folder folder, DiskFile file, Cursor start) {
         Encoder header = Preamble.write(folder).i64(start.position()).i32(start.chain());
         header.i32(Bytes.crc32c(header.array(), 0, CURSOR_END));
         header.reserve(HEADER_BYTES - Block.CHAIN_BYTES - header.size());

@@ -27,6 +27,7 @@ public final class ArchiveVisits {
                     + " If it is lost for good, delete marks/*/*" + MARK
                     + " in this process's data folder and see that the archive has its folder";
 
+    private static final String FOLDER = "visits";
     private static final String SUFFIX = ".visit";
 
     private final Folder log;
@@ -44,7 +45,7 @@ public final class ArchiveVisits {
     ArchiveVisits(Folder data, Folder log, String process, long startMicros) {
         this.startMicros = startMicros;
         this.log = log;
-        visits = new Folder(log.disk(), "visits/" + process, log.clusterId());
+        visits = new Folder(log.disk(), FOLDER + "/" + process, log.clusterId());
         home = new Mark(data.in(Store.marksPath("archive")), MARK);
         mountSeen = new Mark(data.in(Store.marksPath("storage")), MARK);
     }
@@ -55,6 +56,18 @@ public final class ArchiveVisits {
         long known = seen.home.get().orElse(0);
         return !log.disk().canChangeFiles()
                 || seen.visits.numbers(SUFFIX).stream().anyMatch(count -> count >= known);
+    }
+
+    /** Whether any process has claimed the archive with this top folder. */
+    public static boolean isClaimed(Folder archive) {
+        Folder all = archive.in(FOLDER);
+        return all.disk().list(all.path()).stream()
+                .anyMatch(process -> all.in(process).numbers(SUFFIX).stream().anyMatch(count -> count > 0));
+    }
+
+    /** Whether a process has claimed an archive, and this is the one. */
+    public static boolean isClaimedBy(String process, Folder data, Folder archive) {
+        return new ArchiveVisits(data, archive, process, 0).isClaimed() && isUsedBy(process, data, archive);
     }
 
     /** At each start, so that a copy made before falls behind. */

@@ -80,7 +80,8 @@ public final class Cluster implements AutoCloseable {
         }
         VolatileStorage.check(folder, names.stream().map(folder::member).toList())
                 .ifPresent(Progress::say);
-        VolatileStorage.unlessItHangs(() -> HistoryFolders.missingLedger(folder, names))
+        VolatileStorage.unlessItHangs(() ->
+                        new ArchivePlace(folder).foreignFolder().or(() -> HistoryFolders.missingLedger(folder, names)))
                 .ifPresent(problem -> {
                     throw new CommandException(problem);
                 });

@@ -149,12 +149,13 @@ public final class ClusterFolder {
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).open());
+        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).openAsOwner());
     }
 
     /** The same, on a machine that may be made sick. */
     public Node newAilingNode(String name, Ailing machine) {
-        return newNode(name, machine, machine.disk(FolderDisk.ofCopies(dataDir(name))), new ArchivePlace(this).open());
+        return newNode(
+                name, machine, machine.disk(FolderDisk.ofCopies(dataDir(name))), new ArchivePlace(this).openAsOwner());
     }
 
     /** The same, with another folder as the archive. */

@@ -1,6 +1,7 @@
 package kestrel.cluster;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -74,6 +75,21 @@ public final class DurableFiles {
             try (FileChannel file = FileChannel.open(to)) {
                 file.force(true);
             }
+        } catch (IOException e) {
+            throw CommandException.cannot("copy", from + " to " + to, e);
+        }
+    }
+
+    /** Copies a file's first bytes to a new one, and syncs that. */
+    public static void copyStart(Path from, long bytes, Path to) {
+        try (FileChannel in = FileChannel.open(from);
+                FileChannel out = FileChannel.open(to, CREATE_NEW, WRITE)) {
+            while (out.position() < bytes) {
+                if (in.transferTo(out.position(), bytes - out.position(), out) == 0) {
+                    throw new IOException("it is too short");
+                }
+            }
+            out.force(true);
         } catch (IOException e) {
             throw CommandException.cannot("copy", from + " to " + to, e);
         }

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
@@ -18,15 +19,20 @@ import kestrel.platform.DiskFile;
  */
 public final class HeirDisk implements Disk {
     /** Has an empty file for each folder that has been copied. */
-    private static final String COPIED = "inherited";
+    static final String COPIED = "inherited";
+
+    /** Has an empty file for each segment that no old archive had whole when it was copied. */
+    private static final String DAMAGED = COPIED + "/damaged";
 
     private final Disk own;
+    private final Folder top;
     final InheritedFiles inherited;
     private final Set<String> pending = ConcurrentHashMap.newKeySet();
     private final Set<String> deleted = ConcurrentHashMap.newKeySet();
 
-    public HeirDisk(Disk own, InheritedFiles inherited) {
+    public HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited) {
         this.own = own;
+        top = new Folder(own, "", heir.id(), HistoryTags.ofFiled(heir.history()));
         this.inherited = inherited;
         pending.addAll(inherited.limits.keySet());
     }
@@ -36,13 +42,23 @@ public final class HeirDisk implements Disk {
         return inherited.limits.keySet().stream().filter(this::isPending).toList();
     }
 
+    /** The files that were inherited with damage, and have not been mended since. An old archive that was out of reach may have them whole. */
+    public List<String> damagedFiles() {
+        return own.list(DAMAGED).stream()
+                .flatMap(folder -> own.list(DAMAGED + "/" + folder).stream()
+                        .filter(name -> own.exists(folder + "/" + name)
+                                && !inherited.isSound(name, new Folder(this, folder, top.clusterId())))
+                        .map(name -> folder + "/" + name))
+                .toList();
+    }
+
     /** Copies the latest file of each folder, and then others until it has copied so many bytes. */
     public void copyLatest(long bytes) {
         long left = bytes;
         for (String folder : pendingFolders()) {
             Iterator<String> names = inherited.names(folder).descendingIterator();
             for (boolean isLatest = true; names.hasNext() && (isLatest || left > 0); isLatest = false) {
-                left -= inherited.copy(folder, names.next(), own, "restore");
+                left -= copy(folder, names.next(), "restore");
             }
             if (!names.hasNext()) {
                 pending.remove(folder);
@@ -57,13 +73,39 @@ public final class HeirDisk implements Disk {
             return false;
         }
         Collections.shuffle(names.subList(0, names.size() - 1));
-        names.forEach(name -> inherited.copy(folder, name, own, process));
+        names.forEach(name -> copy(folder, name, process));
         own.syncFolder(folder);
-        String partial = COPIED + "/" + process + ".partial";
-        own.create(partial).close();
-        own.rename(partial, mark(folder));
-        own.syncFolder(COPIED);
+        touch(mark(folder), process);
         return true;
+    }
+
+    /** Copies a file unless it is here, and returns the bytes written. The caller syncs the folder. */
+    private long copy(String folder, String name, String copier) {
+        String path = folder + "/" + name;
+        String partial = folder + "/" + copier + ".inherited";
+        if (own.exists(path)) {
+            return 0;
+        }
+        long size;
+        // A file left under this name may also be linked into the archive, so it must not be emptied.
+        own.delete(partial);
+        try (DiskFile copy = own.create(partial)) {
+            if (!inherited.write(name, top.in(folder), copy)) {
+                touch(DAMAGED + "/" + path, copier);
+            }
+            size = copy.size();
+        }
+        if (!own.renameIfAbsent(partial, path)) {
+            own.delete(partial);
+        }
+        return size;
+    }
+
+    private void touch(String path, String process) {
+        String partial = folderOf(path) + "/" + process + ".marking";
+        own.create(partial).close();
+        own.rename(partial, path);
+        own.syncFolder(folderOf(path));
     }
 
     @Override
@@ -147,10 +189,12 @@ public final class HeirDisk implements Disk {
         return own.capacityBytes();
     }
 
-    /** A log's very first file is copied last, so it says as much as the mark, which a move to a bucket leaves behind. */
+    /** A log's very first file is copied last, so it says as much as the mark. Earlier builds named that after the folder's last part. */
     private boolean isPending(String folder) {
         if (pending.contains(folder)
-                && (own.exists(mark(folder)) || own.exists(new Folder(own, folder, 0).numbered(0, ".segment")))) {
+                && (own.exists(mark(folder))
+                        || own.exists(COPIED + "/" + nameOf(folder))
+                        || own.exists(new Folder(own, folder, 0).numbered(0, ".segment")))) {
             pending.remove(folder);
             own.forgetListing(folder);
         }
@@ -165,7 +209,7 @@ public final class HeirDisk implements Disk {
     }
 
     private static String mark(String folder) {
-        return COPIED + "/" + nameOf(folder);
+        return COPIED + "/" + folder.replace('/', '-') + ".copied";
     }
 
     private static String folderOf(String path) {
@@ -204,7 +248,7 @@ public final class HeirDisk implements Disk {
         @Override
         public void write(long position, byte[] bytes, int offset, int length) {
             if (!isCopied) {
-                inherited.copy(folder, name, own, UUID.randomUUID().toString());
+                copy(folder, name, UUID.randomUUID().toString());
                 file.close();
                 file = own.open(folder + "/" + name);
                 mostBytes = Long.MAX_VALUE;

@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import kestrel.log.HistoryTags;
+import kestrel.log.Segments;
 import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
 
@@ -41,6 +43,12 @@ public final class HistoryFolders {
     public static long historyOf(Path archive) {
         String name = String.valueOf(archive.toAbsolutePath().normalize().getFileName());
         return name.matches(NAME) ? number(name) : History.UNKNOWN;
+    }
+
+    /** The tag of a log in an archive. Earlier builds left inherited files with the old history's, so the folder's name comes first. */
+    public static int tagOf(String archive, Segments log) {
+        long history = historyOf(Path.of(archive));
+        return history == History.UNKNOWN ? HistoryTags.ofArchive(log) : HistoryTags.of(history);
     }
 
     /** The archives on the same storage of venues that were restored later. */

@@ -3,9 +3,11 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
@@ -16,6 +18,7 @@ import kestrel.runtime.FolderDisk;
 /** {@code credentials/inherited.toml}: the old archives, and the folders in them, that a restore left for its venue to copy. */
 public final class InheritanceFile {
     static final String NAME = "inherited";
+    static final String LEFT_OUT = "left_out";
 
     private final ClusterFolder cluster;
     private final Path file;
@@ -33,14 +36,19 @@ public final class InheritanceFile {
     public void write(HeirDisk heir) {
         StringBuilder toml = new StringBuilder("version = %d\nhistory = %d\n"
                 .formatted(TomlFile.VERSION, cluster.file().history()));
-        heir.inherited.archives.forEach((name, archive) -> toml.append(
-                archive instanceof BucketDisk bucket
-                        ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
-                        : "\n[[folder]]\npath = "
-                                + quoted(Path.of(name)
-                                        .toAbsolutePath()
-                                        .normalize()
-                                        .toString()) + "\n"));
+        for (InheritedFiles.Source archive : heir.inherited.archives) {
+            toml.append(
+                    archive.disk() instanceof BucketDisk bucket
+                            ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
+                            : "\n[[folder]]\npath = "
+                                    + quoted(Path.of(archive.name())
+                                            .toAbsolutePath()
+                                            .normalize()
+                                            .toString()) + "\n");
+            if (!archive.leftOut().isEmpty()) {
+                toml.append(LEFT_OUT + " = " + quoted(String.join(" ", archive.leftOut())) + "\n");
+            }
+        }
         toml.append("\n[limits]\n");
         heir.pendingFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
@@ -57,25 +65,37 @@ public final class InheritanceFile {
                 != cluster.file().history()) {
             return own;
         }
-        Map<String, Disk> archives = new LinkedHashMap<>();
+        List<InheritedFiles.Source> archives = new ArrayList<>();
         Path storage = HistoryFolders.storageOf(cluster.archiveDir());
         for (TomlFile folder : toml.has("folder") ? toml.tables("folder") : List.<TomlFile>of()) {
-            Path noted = Path.of(folder.only("path").text("path"));
+            Path noted = Path.of(folder.only("path", LEFT_OUT).text("path"));
             // The old storage may be this venue's now.
             Stream.of(noted, HistoryFolders.of(storage, HistoryFolders.historyOf(noted)))
                     .filter(path -> !path.equals(cluster.archiveDir()))
-                    .forEach(path -> archives.put(path.toString(), FolderDisk.readOnlyCopies(path)));
+                    .distinct()
+                    .forEach(path -> archives.add(source(path.toString(), FolderDisk.readOnlyCopies(path), folder)));
         }
         for (TomlFile bucket : toml.has("bucket") ? toml.tables("bucket") : List.<TomlFile>of()) {
             BucketSpec spec = ArchivePlace.read(bucket);
-            archives.put(
+            archives.add(source(
                     spec.toString(),
-                    new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))));
+                    new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))),
+                    bucket));
         }
         Map<String, Long> limits = new LinkedHashMap<>();
         TomlFile listed = toml.table("limits");
         listed.keys().forEach(folder -> limits.put(folder, listed.number(folder)));
-        return new HeirDisk(own, new InheritedFiles(archives, limits));
+        return new HeirDisk(
+                own,
+                cluster.file(),
+                new InheritedFiles(archives, limits, cluster.file().id()));
+    }
+
+    private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml) {
+        return new InheritedFiles.Source(
+                name,
+                disk,
+                toml.has(LEFT_OUT) ? Set.copyOf(List.of(toml.text(LEFT_OUT).split(" "))) : Set.of());
     }
 
     private static String quoted(String text) {

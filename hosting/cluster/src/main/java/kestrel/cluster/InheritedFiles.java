@@ -6,14 +6,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
 import kestrel.log.DiskCopy;
+import kestrel.log.Folder;
+import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
+import kestrel.log.SnapshotFile;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
@@ -25,43 +33,79 @@ import kestrel.platform.DiskFile;
 public final class InheritedFiles {
     private static final Pattern NUMBERED = Pattern.compile("00[0-9]{18}\\.(segment|snapshot|index)");
     private static final int DIGITS = 20;
+    private static final int READ_BYTES = 1 << 20;
 
     private static final long RELIST_NANOS = 60_000_000_000L;
 
-    private record Listed(NavigableSet<String> names, long atNanos) {}
+    private static final String SEGMENT = ".segment";
 
-    final Map<String, Disk> archives;
+    /**
+     * An old archive.
+     *
+     * @param name a folder's path, or a bucket's name
+     * @param leftOut its folders that may be of another history
+     */
+    public record Source(String name, Disk disk, Set<String> leftOut) {}
+
+    private record Listed(NavigableSet<String> names, SegmentCopies log, long atNanos) {}
+
+    final List<Source> archives;
     final Map<String, Long> limits;
+    private final long clusterId;
     private final Map<String, Listed> listings = new ConcurrentHashMap<>();
 
     /**
-     * @param archives of the same history up to the limits, such as those of several hosts. A folder is named by its path
+     * @param archives of the same history up to the limits, such as those of several hosts
      * @param limits by folder
      */
-    public InheritedFiles(Map<String, Disk> archives, Map<String, Long> limits) {
+    public InheritedFiles(List<Source> archives, Map<String, Long> limits, long clusterId) {
         this.archives = archives;
         this.limits = limits;
+        this.clusterId = clusterId;
     }
 
     NavigableSet<String> names(String folder) {
+        return listed(folder).names;
+    }
+
+    /** The old archives' whole log, also beyond its limit. */
+    public SegmentCopies log(String folder) {
+        return listed(folder).log;
+    }
+
+    private Listed listed(String folder) {
         Listed listed = listings.get(folder);
         if (listed == null || System.nanoTime() - listed.atNanos > RELIST_NANOS) {
-            NavigableSet<String> names = archives.values().stream()
+            NavigableSet<String> names = disks(folder)
                     .flatMap(archive -> orElse(() -> archive.list(folder), List.<String>of()).stream())
                     .filter(name -> NUMBERED.matcher(name).matches() && number(name) < limit(folder))
                     .collect(Collectors.toCollection(TreeSet::new));
-            listed = new Listed(names, System.nanoTime());
+            List<Segments> logs = disks(folder)
+                    .flatMap(archive -> orElse(
+                            () -> Stream.of(new Segments(new Folder(archive, folder, clusterId))),
+                            Stream.<Segments>empty()))
+                    .toList();
+            listed = new Listed(names, new SegmentCopies(logs), System.nanoTime());
             listings.put(folder, listed);
         }
-        return listed.names;
+        return listed;
+    }
+
+    private Stream<Disk> disks(String folder) {
+        return archives.stream()
+                .filter(archive -> !archive.leftOut.contains(folder))
+                .map(Source::disk);
     }
 
     /** The archive that has the most of a file, since a host that was lost before the others has only its start. */
     Optional<Disk> holder(String folder, String name) {
-        String path = folder + "/" + name;
-        return archives.values().stream()
-                .filter(archive -> names(folder).contains(name) && orElse(() -> archive.exists(path), false))
-                .max(Comparator.comparingLong(archive -> size(archive, path)));
+        return holders(folder, name).max(Comparator.comparingLong(archive -> size(archive, folder + "/" + name)));
+    }
+
+    private Stream<Disk> holders(String folder, String name) {
+        return disks(folder)
+                .filter(archive ->
+                        names(folder).contains(name) && orElse(() -> archive.exists(folder + "/" + name), false));
     }
 
     DiskFile open(String folder, String name) {
@@ -73,27 +117,46 @@ public final class InheritedFiles {
     }
 
     long mostBytes(String folder, String name) {
-        return name.endsWith(".segment") ? Segments.HEADER_BYTES + limit(folder) - number(name) : Long.MAX_VALUE;
+        return name.endsWith(SEGMENT) ? Segments.HEADER_BYTES + limit(folder) - number(name) : Long.MAX_VALUE;
     }
 
-    /** Copies a file unless the heir has it, and returns the bytes written. The caller syncs the folder. */
-    long copy(String folder, String name, Disk heir, String copier) {
-        String path = folder + "/" + name;
-        String partial = folder + "/" + copier + ".inherited";
-        if (heir.exists(path)) {
-            return 0;
+    /**
+     * Writes a file from the copies that verify, and returns false for a segment of which some part is in none. What follows such
+     * damage is copied as it is, since it can be read again once that is mended.
+     */
+    boolean write(String name, Folder heir, DiskFile copy) {
+        String folder = heir.path();
+        try (DiskFile from = holders(folder, name)
+                .filter(archive -> name.endsWith(".snapshot")
+                        && SnapshotFile.isIntact(new Folder(archive, folder, clusterId), heir.file(name)))
+                .findFirst()
+                .map(archive -> archive.open(heir.file(name)))
+                .orElseGet(() -> open(folder, name))) {
+            if (!name.endsWith(SEGMENT)) {
+                DiskCopy.extend(from, from.size(), copy);
+                return true;
+            }
+            long start = number(name);
+            long end = end(folder, log(folder).starts(), start);
+            long verified = log(folder).write(start, end, heir, copy);
+            DiskCopy.extend(from, Math.min(from.size(), Segments.HEADER_BYTES + end - start), copy);
+            copy.sync();
+            // Only the ledger may have no holes.
+            return verified == end
+                    || (!folder.equals(ArchivePlace.LEDGER) && copy.size() == Segments.HEADER_BYTES + verified - start);
         }
-        long size;
-        // A file left under this name may also be linked into the archive, so it must not be emptied.
-        heir.delete(partial);
-        try (DiskFile from = open(folder, name)) {
-            size = Math.min(from.size(), mostBytes(folder, name));
-            DiskCopy.copy(from, size, heir, partial);
-        }
-        if (!heir.renameIfAbsent(partial, path)) {
-            heir.delete(partial);
-        }
-        return size;
+    }
+
+    /** Whether the heir's copy of a segment can be read to its end. */
+    boolean isSound(String name, Folder heir) {
+        Segments log = new Segments(heir);
+        Cursor first = log.startCursor(number(name));
+        long end = end(heir.path(), log.starts(), number(name));
+        return first != null && log.scan(first, end, new Block(READ_BYTES)).position() == end;
+    }
+
+    private long end(String folder, NavigableSet<Long> starts, long start) {
+        return Math.min(limit(folder), Objects.requireNonNullElse(starts.higher(start), Long.MAX_VALUE));
     }
 
     private long limit(String folder) {

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.HistoryFolders;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Folder;
-import kestrel.log.HistoryTags;
 import kestrel.log.Proof;
 import kestrel.log.Remainder;
 import kestrel.log.Segments;
@@ -50,7 +50,7 @@ final class ArchiveCopies {
         Copy(String name, Folder folder) {
             this.name = name;
             files = new Segments(folder);
-            tag = HistoryTags.ofArchive(files);
+            tag = HistoryFolders.tagOf(name, files);
         }
 
         boolean holds(Cursor at) {

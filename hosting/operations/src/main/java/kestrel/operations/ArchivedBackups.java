@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,9 +13,12 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import kestrel.audit.RemoteCluster;
 import kestrel.audit.Survey;
+import kestrel.bucket.BucketDisk;
+import kestrel.bucket.BucketSpec;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DurableFiles;
 import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Progress;
@@ -42,7 +46,9 @@ public final class ArchivedBackups {
     /** Takes one into this host's archive, and drops those that are no longer kept. */
     public static Manifest take(Site site) {
         ArchivePlace place = new ArchivePlace(site.folder);
-        Disk archive = place.open();
+        Disk archive = place.openAsOwner();
+        // The backup is not written through it, so it is asked first whose it is.
+        var _ = archive.list(UPLOADS);
         List<String> twins = site.survey().wiring().venue().placement().settlement().stream()
                 .filter(twin -> place.bucket().isPresent() || place.isUsedBy(twin))
                 .toList();
@@ -59,9 +65,13 @@ public final class ArchivedBackups {
         Path written = place.staged(folder + "/" + name);
         Item taken = new Item(BackupShelf.path(name), Backup.copy(site, written, null, archive));
         BackupShelf shelf = new BackupShelf(archive);
-        if (!archive.canChangeFiles()) {
-            shelf.upload(written, folder + "/" + name, taken.path());
-        }
+        place.bucket().ifPresent(bucket -> {
+            try {
+                BackupShelf.upload(written, place.disk(bucket), taken.path());
+            } finally {
+                DurableFiles.discard(written);
+            }
+        });
         // Nothing is deleted from a bucket, so its others need not be read.
         List<Item> finished = archive.canChangeFiles() ? shelf.finished() : List.of(taken);
         pin(site, twins, finished.stream().map(Item::manifest).toList());
@@ -73,6 +83,24 @@ public final class ArchivedBackups {
                 place.staged(folder),
                 finished.stream().map(kept -> place.staged(kept.path())).toList());
         return taken.manifest();
+    }
+
+    /** Copies those in this host's folder to a bucket that lacks them. */
+    public static void copyTo(BucketSpec spec, ClusterFolder cluster) {
+        BucketDisk bucket = new ArchivePlace(cluster).disk(spec);
+        BackupShelf local = new BackupShelf(FolderDisk.readOnly(cluster.archiveDir()));
+        for (Item item : local.finished()) {
+            try {
+                if (!new BackupShelf(bucket).hasManifest(item.path())) {
+                    BackupShelf.upload(cluster.archiveDir().resolve(item.path()), bucket, item.path());
+                }
+            } catch (CommandException | UncheckedIOException e) {
+                // The venue may still be dropping them from the folder.
+                if (local.hasManifest(item.path())) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Gives the work a backup's folder: the one that is named, or the latest sound one before a stamp in the archive that is named. */

@@ -19,10 +19,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import kestrel.bucket.BucketDisk;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.DurableFiles;
 import kestrel.log.Archive;
 import kestrel.log.DiskCopy;
 import kestrel.log.Folder;
@@ -32,6 +33,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 import kestrel.replication.watch.BackupPins;
+import kestrel.runtime.FolderDisk;
 
 /**
  * An archive's {@code backups/}, and the one place that says which of them count. Each is named by the clock of the host that began
@@ -115,24 +117,28 @@ final class BackupShelf {
                 .toList();
     }
 
-    /**
-     * Stores a backup in a bucket. The manifest goes last. Before it goes a list of the files, since a bucket has no folders to walk.
-     *
-     * @param staged its folder, which the bucket's staging has as {@code from}
-     */
-    void upload(Path staged, String from, String path) {
-        try (Stream<Path> tree = Files.walk(staged)) {
-            List<String> names = tree.filter(Files::isRegularFile)
-                    .map(file -> staged.relativize(file).toString())
-                    .sorted(Comparator.comparing(Manifest.FILE::equals))
-                    .toList();
-            Files.write(staged.resolve(CONTENTS), names);
-            Stream.concat(Stream.of(CONTENTS), names.stream())
-                    .forEach(name -> archive.rename(from + "/" + name, path + "/" + name));
+    /** The manifest goes last. Before it goes a list of the files, since a bucket has no folders to walk. */
+    static void upload(Path backup, BucketDisk bucket, String path) {
+        try (Stream<Path> tree = Files.walk(backup)) {
+            Stream<String> files = tree.filter(Files::isRegularFile)
+                    .map(file -> backup.relativize(file).toString())
+                    .filter(name -> !name.equals(Manifest.FILE));
+            List<String> names = Stream.concat(files, Stream.of(Manifest.FILE)).toList();
+            byte[] contents = String.join("\n", names).getBytes(UTF_8);
+            String draft = UUID.randomUUID().toString();
+            try (DiskFile file = bucket.create(draft)) {
+                file.write(0, contents, 0, contents.length);
+                var _ = bucket.putIfAbsent(path + "/" + CONTENTS, file);
+            } finally {
+                bucket.delete(draft);
+            }
+            for (String name : names) {
+                try (DiskFile file = FolderDisk.readOnly(backup).open(name)) {
+                    var _ = bucket.putIfAbsent(path + "/" + name, file);
+                }
+            }
         } catch (IOException e) {
-            throw CommandException.cannot("upload", staged, e);
-        } finally {
-            DurableFiles.discard(staged);
+            throw CommandException.cannot("upload", backup, e);
         }
     }
 
@@ -160,7 +166,7 @@ final class BackupShelf {
                 .toList();
     }
 
-    private boolean hasManifest(String path) {
+    boolean hasManifest(String path) {
         return archive.exists(path + "/" + Manifest.FILE);
     }
 

@@ -88,7 +88,7 @@ public final class Caretaker {
 
     private void inherit() {
         ArchivePlace place = new ArchivePlace(folder);
-        if (place.open() instanceof HeirDisk heir) {
+        if (place.openAsOwner() instanceof HeirDisk heir) {
             for (String pending : heir.pendingFolders()) {
                 String service =
                         pending.replaceAll("^.*/|-index$", "").replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
@@ -104,7 +104,7 @@ public final class Caretaker {
             backedUp = null;
             return;
         }
-        Disk archive = new ArchivePlace(folder).open();
+        Disk archive = new ArchivePlace(folder).openAsOwner();
         // Storage may be mounted as late as the first trade, and would hide what was written before.
         if (archive.canChangeFiles()
                 && !archive.isMounted()

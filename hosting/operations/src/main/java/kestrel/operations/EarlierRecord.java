@@ -1,13 +1,21 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFile;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.HeirDisk;
+import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.InheritedFiles;
 import kestrel.cluster.Progress;
@@ -16,6 +24,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -29,17 +38,28 @@ final class EarlierRecord {
 
     private final Manifest manifest;
     private final ClusterFile saved;
-    private final Map<String, Disk> archives = new LinkedHashMap<>();
+    private final List<InheritedFiles.Source> archives = new ArrayList<>();
 
-    /** Leaves out the archives of other histories. */
+    /** What a log in an archive shows of its history. */
+    private enum Kinship {
+        /** The chain at the start of the backup's log covers all before it. */
+        PROVEN,
+        /** It ends before the backup, and is filed under its history. */
+        FILED,
+        EMPTY,
+        UNPROVEN,
+        DISPROVEN
+    }
+
+    /** Leaves out the logs of other histories. */
     EarlierRecord(Manifest manifest, ClusterFile saved, Map<String, Disk> candidates) {
         this.manifest = manifest;
         this.saved = saved;
         candidates.forEach((name, archive) -> {
             try {
-                if (logs().entrySet().stream()
-                        .noneMatch(log -> isOfAnotherHistory(files(archive, log.getKey()), log.getValue()))) {
-                    archives.put(name, archive);
+                Set<String> leftOut = foreignFolders(name, archive);
+                if (!leftOut.containsAll(logs().keySet())) {
+                    archives.add(new InheritedFiles.Source(name, archive, leftOut));
                 }
             } catch (UncheckedIOException e) {
                 Progress.say("what came before the backup cannot be taken from " + name + ": " + e.getMessage());
@@ -49,42 +69,66 @@ final class EarlierRecord {
 
     /** Copies the latest so many bytes, and leaves the rest to the venue. Returns its archive. */
     Disk handTo(ClusterFolder folder, long bytes) {
-        HeirDisk heir = over(new ArchivePlace(folder).open());
+        HeirDisk heir = new HeirDisk(new ArchivePlace(folder).open(), folder.file(), inherited());
         try {
             heir.copyLatest(bytes);
         } catch (UncheckedIOException e) {
             throw new CommandException("what came before the backup cannot be copied: " + e.getMessage(), e);
         }
+        heir.damagedFiles()
+                .forEach(file -> Progress.say("no archive that was found has all of " + file
+                        + "; keep every other copy, and put a sound one in " + folder.archiveDir()));
         if (!heir.pendingFolders().isEmpty()) {
             new InheritanceFile(folder).write(heir);
-            Progress.say("the venue will copy its older records from " + String.join(" and ", archives.keySet())
+            Progress.say("the venue will copy its older records from "
+                    + archives.stream().map(InheritedFiles.Source::name).collect(Collectors.joining(" and "))
                     + " while it runs; keep that until kestrel archive no longer names it");
         }
         return heir;
     }
 
-    /** Fails unless the ledger leads up to the backup's part. Only a thorough check reads more than its first and last files. */
-    void requireLedger(Disk backup, boolean isThorough) {
-        Cursor end = manifest.parts().getLast().start();
-        Segments ledger = files(over(backup), ArchivePlace.LEDGER);
-        Progress progress = new Progress("checking the archived ledger", end.position());
-        Block block = new Block(READ_BYTES);
-        Cursor at = Cursor.START;
-        while (at.position() < end.position() && ledger.readAfter(at, end.position(), READ_BYTES, block)) {
-            Cursor last = isThorough || block.end() >= ledger.starts().last()
-                    ? null
-                    : ledger.startCursor(ledger.starts().last());
-            at = last != null ? last : block.endCursor();
-            progress.update(at.position());
-        }
-        if (!at.equals(end)) {
+    /** Fails if none of the archives is one that the ledger was kept in. */
+    void requireLedger() {
+        if (manifest.parts().getLast().start().position() > 0
+                && archives.stream()
+                        .filter(archive -> !archive.leftOut().contains(ArchivePlace.LEDGER))
+                        .map(InheritedFiles.Source::disk)
+                        .allMatch(disk -> !disk.exists(ArchivePlace.LEDGER)
+                                && disk.list(ArchivePlace.LEDGER).isEmpty())) {
             throw new CommandException(
-                    "the backup leaves the older part of the ledger to its archive, where that is damaged or missing at position "
-                            + at.position() + "; name the archive of a settlement host with --archive");
+                    "the backup leaves the older part of the ledger to its archive, which has none; name the archive"
+                            + " of a settlement host with --archive. If it is lost for good, make an empty ledger/ in the archive");
         }
     }
 
-    private HeirDisk over(Disk own) {
+    /** Says where the ledger first fails to lead up to the backup's part. Only a thorough check reads more than its first and last files. */
+    Optional<String> ledgerGap(boolean isThorough) {
+        Cursor end = manifest.parts().getLast().start();
+        SegmentCopies ledger = inherited().log(ArchivePlace.LEDGER);
+        long lastFile = Objects.requireNonNullElse(ledger.starts().lower(end.position()), 0L);
+        Progress progress = new Progress("checking the archived ledger", end.position());
+        Block block = new Block(0);
+        Cursor at = Cursor.START;
+        while (at.position() < end.position() && ledger.readAfter(at, end.position(), block)) {
+            Cursor last = isThorough || block.end() >= lastFile ? null : ledger.startCursor(lastFile);
+            at = last != null ? last : block.endCursor();
+            progress.update(at.position());
+        }
+        long next = Math.min(
+                end.position(), Objects.requireNonNullElse(ledger.starts().higher(at.position()), Long.MAX_VALUE));
+        return Site.unless(
+                at.equals(end),
+                "the backup leaves the older part of the ledger to its archive, where that is damaged or missing at position "
+                        + at.position() + ", up to " + next
+                        + ". A restore has every balance, and a ledger with that gap;"
+                        + " if another settlement host has an archive, name it with --archive");
+    }
+
+    private InheritedFiles inherited() {
+        return new InheritedFiles(archives, limits(), saved.id());
+    }
+
+    private Map<String, Long> limits() {
         Map<String, Long> limits = new LinkedHashMap<>();
         logs().forEach((folder, start) -> limits.put(folder, start.position()));
         // The index of a segment that is cut also covers what was undone.
@@ -94,7 +138,7 @@ final class EarlierRecord {
         for (int shard = 0; shard < saved.shards(); shard++) {
             limits.put(Checkpoints.FOLDER + "/" + ServiceNames.shard(shard), Stamp.micros(manifest.wholeStamp()));
         }
-        return new HeirDisk(own, new InheritedFiles(archives, limits));
+        return limits;
     }
 
     /** Where the backup's part of each archived log starts, by its folder. */
@@ -122,13 +166,40 @@ final class EarlierRecord {
         return first == null ? origin : new Origin(origin.partition(), first.position(), first.chain());
     }
 
-    /** The chain at the start of the backup's log covers all before it. Only an archive that ends earlier is judged by its tag. */
-    private boolean isOfAnotherHistory(Segments files, Cursor start) {
-        return !files.starts().isEmpty()
-                && switch (files.prove(start, Long.MAX_VALUE, READ_BYTES, new Block(0))) {
-                    case GENUINE -> false;
-                    case FALSE -> true;
-                    case UNREADABLE -> HistoryTags.ofArchive(files) != HistoryTags.ofFiled(saved.history());
-                };
+    /** Each log is judged by itself. Beside one that may be another history's, only those count that show their own. */
+    private Set<String> foreignFolders(String name, Disk archive) {
+        Map<String, Kinship> logs = new LinkedHashMap<>();
+        logs().forEach((folder, start) -> logs.put(folder, kinship(name, files(archive, folder), start)));
+        boolean isDisproven = logs.containsValue(Kinship.DISPROVEN);
+        if (!isDisproven && !logs.containsValue(Kinship.UNPROVEN)) {
+            return Set.of();
+        }
+        // No chain vouches for checkpoints, so they stay out.
+        Set<String> foreign = new TreeSet<>(limits().keySet());
+        List<String> passedOver = new ArrayList<>();
+        logs.forEach((folder, kinship) -> {
+            if (kinship == Kinship.PROVEN || (kinship == Kinship.FILED && !isDisproven)) {
+                foreign.removeAll(List.of(folder, folder + "-index"));
+            } else if (kinship != Kinship.EMPTY) {
+                passedOver.add(folder);
+            }
+        });
+        Progress.say("what " + name + " has of " + String.join(", ", passedOver)
+                + " from before the backup may be of another history, and is not taken");
+        return foreign;
+    }
+
+    private Kinship kinship(String archive, Segments files, Cursor start) {
+        if (files.starts().isEmpty()) {
+            return Kinship.EMPTY;
+        }
+        return switch (files.prove(start, Long.MAX_VALUE, READ_BYTES, new Block(0))) {
+            case GENUINE -> Kinship.PROVEN;
+            case FALSE -> Kinship.DISPROVEN;
+            case UNREADABLE ->
+                HistoryFolders.tagOf(archive, files) == HistoryTags.ofFiled(saved.history())
+                        ? Kinship.FILED
+                        : Kinship.UNPROVEN;
+        };
     }
 }

@@ -18,6 +18,7 @@ import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.OldWitness;
 import kestrel.cluster.Placer;
+import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
@@ -75,7 +76,7 @@ public final class Restore {
             known.putAll(ArchivePlace.notedIn(saved));
         }
         record = new EarlierRecord(manifest, saved.file(), known);
-        record.requireLedger(root.disk(), false);
+        record.requireLedger();
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(
                 manifest.fundsEnds(),
@@ -93,7 +94,9 @@ public final class Restore {
 
     /** Reads all of the ledger that the backup leaves to the archive. A restore leaves that to the venue's routine checks. */
     public void checkArchivedLedger() {
-        record.requireLedger(root.disk(), true);
+        record.ledgerGap(true).ifPresent(gap -> {
+            throw new CommandException(gap);
+        });
     }
 
     public Instant backupTime() {
@@ -160,6 +163,7 @@ public final class Restore {
             // Otherwise only the replay will tell of all hosts, and this need not wait for it.
             rehoming.requireKnown(saved.members());
         }
+        record.ledgerGap(false).ifPresent(Progress::say);
         restored = FolderEdits.restore(
                 saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys, drill));
         return restored;
@@ -264,9 +268,18 @@ public final class Restore {
         Segments ledger = BackupCheck.segments(root, part);
         long first = Objects.requireNonNull(
                 ledger.starts().floor(BackupCheck.header(root, part).output().position()));
+        Path archive = folder.archiveDir().resolve(ArchivePlace.LEDGER);
+        // Even if all of it is lost, since without that folder the twins take the archive for away.
+        if (first > 0 && Files.notExists(archive)) {
+            DurableFiles.createEmpty(archive, "rwxr-xr-x");
+        }
         for (long start : ledger.starts().headSet(first, false)) {
             Path file = backup.resolve(ledger.path(start));
-            DurableFiles.copy(file, folder.archiveDir().resolve("ledger").resolve(file.getFileName()));
+            // Without a log's padding, since an archive's files end where their entries do.
+            long bytes = Segments.HEADER_BYTES
+                    + Objects.requireNonNull(ledger.starts().higher(start))
+                    - start;
+            DurableFiles.copyStart(file, bytes, archive.resolve(file.getFileName()));
         }
         return first;
     }

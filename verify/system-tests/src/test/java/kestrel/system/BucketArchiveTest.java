@@ -281,6 +281,49 @@ class BucketArchiveTest {
     }
 
     @Test
+    void aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder() throws IOException {
+        Path backup = scratch.resolve("before-backup");
+        String trades;
+        try (TestCluster cluster = new TestCluster(
+                scratch.resolve("before"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=200")) {
+            cluster.upAndFund();
+            while (cluster.firstLedgerFile("settlement-0") < 10_000) {
+                cluster.trade(1000);
+            }
+            trades = cluster.succeed("trades");
+            cluster.succeed("backup", "--to=" + backup);
+        }
+        Invocation.in(scratch.resolve("after"), "restore", "--from=" + backup).output();
+        try (TestCluster cluster = new TestCluster(ClusterFolder.open(scratch.resolve("after")))) {
+            Path ledger = cluster.folder.archiveDir().resolve("ledger");
+            Path last = ledger.resolve(FolderDisk.readOnly(ledger).list("").getLast());
+            byte[] sound = Files.readAllBytes(last);
+            byte[] damaged = sound.clone();
+            damaged[sound.length - 1] ^= 1;
+            Files.write(last, damaged);
+            assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after")
+                            .err())
+                    .contains("is damaged");
+            assertThat(cluster.folder.credentialFile("archive")).doesNotExist();
+            // As the restores of earlier releases left it.
+            Files.write(last, Arrays.copyOf(sound, sound.length + 100));
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after").output();
+            Files.delete(cluster.folder.credentialFile("archive"));
+            cluster.succeed("up");
+            cluster.succeed("backup");
+            cluster.succeed("down");
+
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after").output();
+
+            cluster.deleteArchiveFolder();
+            Invocation.of("restore", "--from=" + cluster.folder.credentialFile("archive"))
+                    .output();
+            cluster.succeed("up");
+            assertThat(cluster.succeed("trades")).isEqualTo(trades);
+        }
+    }
+
+    @Test
     void aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole() throws IOException {
         Path backup = scratch.resolve("grown-backup");
         String trades;

@@ -63,7 +63,7 @@ class ScheduledBackupTest {
     }
 
     @Test
-    void onlyTheCheckReadsAllOfTheLedgerAndARestoreNeedsItsStart() throws IOException {
+    void onlyTheCheckReadsAllOfTheLedgerAndARestoreNamesALostStart() throws IOException {
         try (TestCluster old = start("--set=backup_interval_ms=0", "--tls")) {
             assertThat(check().err()).contains("neither a backup nor an archive that has one");
             Files.delete(old.folder.credentialFile("operator"));
@@ -79,11 +79,12 @@ class ScheduledBackupTest {
 
         Files.delete(ledger.resolve(FIRST));
         assertThat(Invocation.in(
-                                files.resolve("none"),
+                                files.resolve("gap"),
                                 "restore",
                                 "--from=" + backups().getLast())
                         .err())
                 .contains("damaged or missing at position 0");
+        assertThat(ClusterFolder.exists(files.resolve("gap"))).isTrue();
     }
 
     @Test

@@ -1,0 +1,108 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import kestrel.log.Folder;
+import kestrel.pipeline.ArchiveVisits;
+import kestrel.platform.Disk;
+import kestrel.protocol.Key;
+import kestrel.runtime.FolderDisk;
+
+/**
+ * The mark in an archive's {@code owner/} that says which site writes to it. Two sites have the same process names and the same log
+ * positions, and after a forced promotion different entries there, so each would take the other's files for damage. The mark is the
+ * name of an empty file. Calls block, and throw {@link UncheckedIOException} while the archive cannot be reached.
+ */
+final class ArchiveOwner {
+    private static final String FOLDER = "owner";
+    private static final String PREFIX = "site-";
+
+    private final ClusterFolder cluster;
+    private final Disk archive;
+    private final String name;
+
+    /** A bucket cannot turn into another, as a mount point can. */
+    private volatile boolean isSettled;
+
+    ArchiveOwner(ClusterFolder cluster, Disk archive) {
+        this.cluster = cluster;
+        this.archive = archive;
+        // The number alone would not do, since a standby that is made again has the same.
+        name = PREFIX + cluster.file().site() + "-"
+                + Key.hash(SecretFile.of(cluster).read().origin()).substring(0, 8);
+    }
+
+    boolean isMarked() {
+        return marks().contains(name);
+    }
+
+    /** Why this site must not use the archive. */
+    Optional<String> objection() {
+        return isSettled ? Optional.empty() : objection(marks());
+    }
+
+    void require() {
+        objection().ifPresent(ArchiveOwner::refuse);
+    }
+
+    /** Before each write. Of two sites that mark it at once, at least one sees the other. */
+    void claim() {
+        if (isSettled) {
+            return;
+        }
+        List<String> marks = marks();
+        objection(marks).ifPresent(ArchiveOwner::refuse);
+        if (marks.isEmpty()) {
+            String mark = FOLDER + "/" + name;
+            String draft = archive.canChangeFiles() ? mark : FOLDER + "/" + UUID.randomUUID();
+            archive.create(draft).close();
+            if (!draft.equals(mark)) {
+                archive.rename(draft, mark);
+            }
+            archive.syncFolder(FOLDER);
+            require();
+        }
+        isSettled = !archive.canChangeFiles();
+    }
+
+    private Optional<String> objection(List<String> marks) {
+        String remedy = "; give each site storage of its own. Only if all that it holds is this site's, delete ";
+        // A process of this site marks it before it visits, so the marks are read again after the visits.
+        if (marks.isEmpty() && hasStrangersVisits() && !isMarked()) {
+            return Optional.of("another site has used the archive" + remedy + "its visits/");
+        }
+        return marks.stream()
+                .filter(mark -> !mark.equals(name))
+                .findFirst()
+                .map(other ->
+                        "the archive belongs to another site or cluster" + remedy + FOLDER + "/" + other + " in it");
+    }
+
+    /** Earlier builds left no mark. A standby's own archive of that time has the visits that one of its processes remembers. */
+    private boolean hasStrangersVisits() {
+        if (cluster.file().site() == 0 || !archive.canChangeFiles()) {
+            return false;
+        }
+        Folder top = new Folder(archive, "", cluster.file().id());
+        return ArchiveVisits.isClaimed(top)
+                && cluster.names().stream()
+                        .noneMatch(process -> ArchiveVisits.isClaimedBy(
+                                process,
+                                new Folder(new FolderDisk(cluster.dataDir(process)), "", top.clusterId()),
+                                top));
+    }
+
+    private List<String> marks() {
+        archive.forgetListing(FOLDER);
+        return archive.list(FOLDER).stream()
+                .filter(mark -> mark.startsWith(PREFIX))
+                .toList();
+    }
+
+    private static void refuse(String objection) {
+        throw new UncheckedIOException(objection, new IOException(objection));
+    }
+}

@@ -1,0 +1,93 @@
+package kestrel.cluster;
+
+import java.util.List;
+import kestrel.log.EndNotices;
+import kestrel.platform.Disk;
+import kestrel.platform.DiskFile;
+
+/** An archive that fails, as if it were away, while it is another site's. Nothing opens a file before it has listed the folder. */
+record OwnedDisk(Disk disk, ArchiveOwner owner) implements Disk {
+    @Override
+    public DiskFile open(String path) {
+        return disk.open(path);
+    }
+
+    @Override
+    public DiskFile openForAppends(String path) {
+        return disk.openForAppends(path);
+    }
+
+    @Override
+    public DiskFile create(String path) {
+        owner.claim();
+        return disk.create(path);
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return disk.exists(path);
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        // A restored venue's notice ends every site that sees it.
+        if (!folder.equals(EndNotices.FOLDER)) {
+            owner.require();
+        }
+        return disk.list(folder);
+    }
+
+    @Override
+    public void forgetListing(String folder) {
+        disk.forgetListing(folder);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        owner.claim();
+        disk.rename(from, to);
+    }
+
+    @Override
+    public boolean renameIfAbsent(String from, String to) {
+        owner.claim();
+        return disk.renameIfAbsent(from, to);
+    }
+
+    @Override
+    public void delete(String path) {
+        owner.require();
+        disk.delete(path);
+    }
+
+    @Override
+    public void discard(String path) {
+        owner.require();
+        disk.discard(path);
+    }
+
+    @Override
+    public boolean canChangeFiles() {
+        return disk.canChangeFiles();
+    }
+
+    @Override
+    public boolean isMounted() {
+        return disk.isMounted();
+    }
+
+    @Override
+    public void syncFolder(String folder) {
+        disk.syncFolder(folder);
+    }
+
+    @Override
+    public long freeBytes() {
+        return disk.freeBytes();
+    }
+
+    @Override
+    public long capacityBytes() {
+        return disk.capacityBytes();
+    }
+}

@@ -1,0 +1,189 @@
+package kestrel.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.HeirDisk;
+import kestrel.cluster.Layout;
+import kestrel.history.Checkpoints;
+import kestrel.log.Block;
+import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.HistoryTags;
+import kestrel.log.Segments;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.platform.Disk;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Stamp;
+import kestrel.runtime.FolderDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup of a restored venue, whose logs all start after 100 entries, and two hosts' archives of 120 entries in files of 40. */
+class EarlierRecordTest {
+    private static final Listing LISTING = new Listing(
+            1,
+            1,
+            List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),
+            List.of(new Pair(0, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0)));
+    private static final long HISTORY = 7;
+    private static final int TAG = HistoryTags.of(HISTORY);
+    private static final String LEDGER = ArchivePlace.LEDGER;
+    private static final String SHARD = "shard-0";
+
+    @TempDir
+    Path files = Path.of("");
+
+    private Cursor start = Cursor.START;
+
+    @BeforeEach
+    void createHeir() {
+        ClusterFolder.create(files.resolve("heir"), new ClusterPlan(Layout.SMALL), LISTING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"history-7", "renamed"})
+    void aLogThatAHostOnlyInheritedDoesNotHideItsLedger(String name) {
+        write(name, LEDGER, 120, TAG);
+        write(name, SHARD, 10, HistoryTags.NONE);
+        EarlierRecord record = record(name);
+
+        record.requireLedger();
+
+        Disk archive = record.handTo(heir(), Long.MAX_VALUE);
+        assertThat(readable(archive, LEDGER)).isEqualTo(start);
+        assertThat(readable(archive, SHARD).position() > 0).isEqualTo(name.equals("history-7"));
+    }
+
+    @Test
+    void aLogThatMayBeAnotherHistorysStaysOutOfTheBackgroundCopyToo() {
+        write("own", SHARD, 50, TAG);
+        write("other", LEDGER, 120, TAG);
+        write("other", SHARD, 90, HistoryTags.NONE);
+        record("other", "own").handTo(heir(), 0);
+
+        assertThat(heirsArchive().list(SHARD)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, Segments.HEADER_BYTES - 1, 100})
+    void eachPartOfAFileIsTakenFromACopyThatVerifies(int offset) throws IOException {
+        write("a", LEDGER, 120, TAG);
+        write("b", LEDGER, 120, TAG);
+        flip(ledgerFile("a", 1), offset);
+        flip(ledgerFile("b", 1), 2000);
+
+        assertThat(record("a").ledgerGap(true)).isPresent();
+        assertThat(record("a", "b").ledgerGap(true)).isEmpty();
+        assertThat(readable(record("a", "b").handTo(heir(), Long.MAX_VALUE), LEDGER))
+                .isEqualTo(start);
+    }
+
+    @Test
+    void anOldArchiveIsNeededWhileOnlyADamagedCopyWasInReach() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        write("b", LEDGER, 120, TAG);
+        flip(ledgerFile("a", 1), 100);
+        record("a", "b").handTo(heir(), 0);
+        Files.move(files.resolve("b"), files.resolve("away"));
+        Path sound = ledgerFile("away", 1);
+        String name = LEDGER + "/" + sound.getFileName();
+
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isTrue();
+
+        assertThat(heirsArchive().damagedFiles()).containsExactly(name);
+        Files.copy(sound, heir().archiveDir().resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(heirsArchive().damagedFiles()).isEmpty();
+    }
+
+    @Test
+    void copyingAShardsCheckpointsDoesNotPassForCopyingItsLog() {
+        write("a", SHARD, 120, TAG);
+        Folder checkpoints = new Folder(new FolderDisk(files.resolve("a")), Checkpoints.FOLDER + "/" + SHARD, 0);
+        for (int micros = 1; micros <= 2; micros++) {
+            checkpoints.disk().create(checkpoints.numbered(micros, ".snapshot")).close();
+        }
+        record("a").handTo(heir(), 0);
+
+        assertThat(heirsArchive().copyRest(checkpoints.path(), "twin")).isTrue();
+
+        assertThat(heirsArchive().pendingFolders()).containsExactly(SHARD);
+    }
+
+    @Test
+    void aLedgerThatBeginsAfterAGapIsNamedAndOnlyOneThatIsNowhereIsRefused() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        Files.delete(ledgerFile("a", 0));
+
+        record("a").requireLedger();
+
+        assertThat(record("a").ledgerGap(false).orElseThrow()).contains("missing at position 0, up to 4");
+        assertThatThrownBy(record("b")::requireLedger).hasMessageContaining("name the archive of a settlement host");
+    }
+
+    private EarlierRecord record(String... names) {
+        Map<String, Disk> archives = new LinkedHashMap<>();
+        Stream.of(names).map(files::resolve).forEach(path -> archives.put(path.toString(), FolderDisk.readOnly(path)));
+        ClusterFolder saved = heir();
+        saved.setHistory(HISTORY);
+        List<Manifest.Part> parts = Stream.of(SHARD, ServiceNames.SETTLEMENT)
+                .map(service -> new Manifest.Part(service, true, start, start))
+                .toList();
+        return new EarlierRecord(new Manifest(Stamp.at(100), Stamp.at(100), parts, true), saved.file(), archives);
+    }
+
+    private ClusterFolder heir() {
+        return ClusterFolder.open(files.resolve("heir"));
+    }
+
+    private HeirDisk heirsArchive() {
+        return (HeirDisk) new ArchivePlace(heir()).open();
+    }
+
+    private void write(String archive, String log, int entries, int tag) {
+        Folder folder = new Folder(
+                new FolderDisk(files.resolve(archive)), log, heir().file().id(), tag);
+        try (LogFiles written =
+                new LogFiles(folder, Cursor.START, Tuning.DEFAULT.with(Setting.SEGMENT_BYTES, 4096), false)) {
+            for (int entry = 1; entry <= entries; entry++) {
+                written.log.append(entry, new Decoder().wrap(new byte[90], 0, 90));
+                start = entry == 100 ? written.end() : start;
+            }
+        }
+    }
+
+    private Cursor readable(Disk archive, String log) {
+        return new Segments(new Folder(archive, log, heir().file().id()))
+                .scan(Cursor.START, Long.MAX_VALUE, new Block(4096));
+    }
+
+    private Path ledgerFile(String archive, int index) {
+        Path ledger = files.resolve(archive).resolve(LEDGER);
+        return ledger.resolve(FolderDisk.readOnly(ledger).list("").get(index));
+    }
+
+    private static void flip(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 1;
+        Files.write(file, bytes);
+    }
+}

@@ -30,6 +30,15 @@ public interface Disk {
     /** Has this thread's next {@link #list} of a folder show what other processes have stored among its older files. */
     default void forgetListing(String folder) {}
 
+    /**
+     * As {@link #list}, with all that any host had stored there before this call, whatever a mount caches. It throws if it cannot
+     * make sure of that.
+     */
+    default List<String> listAfresh(String folder) {
+        forgetListing(folder);
+        return list(folder);
+    }
+
     /** Atomically replaces {@code to}, in the same folder. */
     void rename(String from, String to);
 

@@ -60,6 +60,11 @@ public record Sites(
         return leaseMillis * 1_000_000;
     }
 
+    /** Another machine waits this long for a lease to end, since clocks run at different speeds. */
+    public long leaseEndsWithinNanos() {
+        return leaseNanos() + leaseNanos() / 10;
+    }
+
     public Encoder write(Encoder out) {
         return out.varint(live)
                 .varint(sinceMicros)

@@ -158,6 +158,17 @@ public final class FolderDisk implements Disk {
     }
 
     @Override
+    public List<String> listAfresh(String folder) {
+        try {
+            return FreshListing.isLocal(nearestFolder().toPath())
+                    ? list(folder)
+                    : new FreshListing(root, this::list).of(folder);
+        } catch (IOException e) {
+            throw failed("make sure of the listing of", resolve(folder), e);
+        }
+    }
+
+    @Override
     public void rename(String from, String to) {
         try {
             Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);

@@ -2,6 +2,7 @@ package kestrel.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.OptionalLong;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
@@ -23,7 +24,16 @@ public final class EndNotices {
 
     /** The latest history that is named here, if it is later than the given one. */
     public OptionalLong after(long history) {
-        return folder.numbers(SUFFIX).stream()
+        return latest(folder.numbers(SUFFIX), history);
+    }
+
+    /** The same, with every notice that another host had posted before this call. */
+    public OptionalLong afreshAfter(long history) {
+        return latest(folder.numbersAfresh(SUFFIX), history);
+    }
+
+    private static OptionalLong latest(List<Long> notices, long history) {
+        return notices.stream()
                 .mapToLong(Long::longValue)
                 .filter(named -> named > history)
                 .max();

@@ -39,7 +39,16 @@ public record Folder(Disk disk, String path, long clusterId, int historyTag) {
 
     /** The numbers of the files with this suffix, in order. */
     public List<Long> numbers(String suffix) {
-        return disk.list(path).stream()
+        return numbers(disk.list(path), suffix);
+    }
+
+    /** The same by {@link Disk#listAfresh}. */
+    public List<Long> numbersAfresh(String suffix) {
+        return numbers(disk.listAfresh(path), suffix);
+    }
+
+    private static List<Long> numbers(List<String> names, String suffix) {
+        return names.stream()
                 .filter(name -> name.length() == 20 + suffix.length() && name.endsWith(suffix))
                 .map(name -> name.substring(0, 20))
                 .filter(NUMBER.asMatchPredicate())

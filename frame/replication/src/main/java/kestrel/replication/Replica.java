@@ -34,6 +34,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.site.PairNotes;
 import kestrel.replication.site.SiteLease;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
@@ -66,6 +67,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
+    private final PairNotes pairNotes;
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;
@@ -114,6 +116,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
+        pairNotes = new PairNotes(host, fence.archiveDisk());
         replacement = new MemberReplacement(group, leaders, census);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
@@ -276,6 +279,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         if (census.step(nowNanos)) {
             replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
             followStopLease();
+            pairNotes.step(leaders.venue(), nowNanos);
             if (hasMoved()) {
                 announcer.tellOfMove();
             }

@@ -151,7 +151,7 @@ public final class FolderEdits {
         try {
             copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED));
             new ArchivePlace(folder).noteIn(backup);
-            new Predecessors(folder).copyTo(backup);
+            new Predecessors(folder).copyTo(backup, true);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);
@@ -162,9 +162,11 @@ public final class FolderEdits {
     public static void saveWithoutKeys(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         Set<String> secret = new HashSet<>(new FolderDisk(credentials(folder)).list(""));
         secret.remove(Certificates.AUTHORITY);
+        secret.remove(OldWitness.CREDENTIAL + ".toml");
         try {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
+            new Predecessors(folder).copyTo(backup, false);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

@@ -155,6 +155,11 @@ public final class HeirDisk implements Disk {
     }
 
     @Override
+    public List<String> listAfresh(String folder) {
+        return pending.contains(folder) ? Disk.super.listAfresh(folder) : own.listAfresh(folder);
+    }
+
+    @Override
     public void rename(String from, String to) {
         own.rename(from, to);
     }

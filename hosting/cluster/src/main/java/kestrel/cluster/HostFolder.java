@@ -51,8 +51,11 @@ public final class HostFolder {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
             files.addAll(new Predecessors(folder).notes());
-            files.add(folder.credentialFile(OldWitness.CREDENTIAL));
+        } else {
+            // For the backups that it may take.
+            files.addAll(new Predecessors(folder).notesWithoutKeys());
         }
+        files.add(folder.credentialFile(OldWitness.CREDENTIAL));
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));
         return files;

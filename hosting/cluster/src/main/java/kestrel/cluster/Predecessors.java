@@ -5,12 +5,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
+import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.platform.Disk;
+import kestrel.protocol.History;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.replication.site.PairNotes;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldArchives;
 import kestrel.runtime.FolderDisk;
@@ -22,7 +31,10 @@ import kestrel.runtime.FolderDisk;
 public final class Predecessors implements OldArchives {
     private static final String BUCKET = ".toml";
     private static final String STORAGE = ".folder";
+    private static final String UP_TO = "restored-up-to";
     private static final String OWN = "own" + STORAGE;
+    private static final String NEEDS_NO_LEASE =
+            "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
 
     private final ClusterFolder cluster;
     private final Path notes;
@@ -37,30 +49,48 @@ public final class Predecessors implements OldArchives {
      * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether there is any.
      *
      * @param named folders, or files that name a bucket
+     * @param last the venue with which the restored log ended
      */
-    public boolean note(ClusterFolder backup, List<Path> named) {
+    public boolean note(ClusterFolder backup, List<Path> named, Venue last) {
+        Predecessors earlier = new Predecessors(backup);
+        // A restored venue that never opened never ended the cluster before it, so all that it owed is inherited.
+        boolean inherits = last.owesFence() && earlier.namesAllBefore(last);
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
-        // The backup may be of a restored venue that never opened, and so never ended the cluster before it.
-        for (Path note : new Predecessors(backup).notes()) {
-            places.add(isBucket(note) ? note : storageIn(note));
+        Set<Path> owed = new HashSet<>();
+        for (Path note : earlier.archiveNotes()) {
+            Path place = isBucket(note) ? note : storageIn(note);
+            places.add(place);
+            if (inherits && !note.endsWith(OWN)) {
+                owed.add(place.toAbsolutePath().normalize());
+            }
         }
         places.replaceAll(
                 place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
-        places.removeIf(place -> place.startsWith(cluster.path()) || !canPostIn(place));
+        places.removeIf(place -> place.startsWith(cluster.path()) || !(owed.contains(place) || canPostIn(place)));
 
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
             for (int i = 0; i < places.size(); i++) {
                 Path place = places.get(i);
-                boolean isFolder = Files.isDirectory(place);
+                boolean isFolder = !Files.isRegularFile(place);
                 DurableFiles.write(
                         notes.resolve(i + (isFolder ? STORAGE : BUCKET)),
                         isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
+            Optional<Sites> pair = inherits
+                    ? OldWitness.notedIn(backup)
+                    : Optional.of(last.sites()).filter(Sites::hasStandby);
+            if (pair.isPresent()) {
+                OldWitness.note(cluster, pair.get());
+            }
+            RestoredUpTo upTo = inherits
+                    ? earlier.upTo()
+                    : new RestoredUpTo(last.listing().history(), last.version(), doubt(backup, last));
+            DurableFiles.write(notes.resolve(UP_TO), upTo.toml(), DurableFiles.PRIVATE);
             // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
             // missing.
             DurableFiles.write(notes.resolve(OWN), "archive\n", DurableFiles.PRIVATE);
@@ -73,19 +103,16 @@ public final class Predecessors implements OldArchives {
 
     @Override
     public Posting post() {
-        if (Files.notExists(notes.resolve(OWN))) {
+        if (!isWhole()) {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
         try {
-            OldWitness.tell(cluster);
             List<Disk> archives = new ArrayList<>();
-            for (Path note : notes()) {
+            for (Path note : archiveNotes()) {
                 archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));
             }
-            archives.forEach(archive -> new EndNotices(archive)
-                    .post(cluster.file().history(), UUID.randomUUID().toString()));
-            return new Posting(archives.size(), "");
-        } catch (UncheckedIOException | CommandException e) {
+            return post(archives);
+        } catch (UncheckedIOException | CommandException | ConfigurationException e) {
             return Posting.failed(String.valueOf(e.getMessage()));
         }
     }
@@ -93,13 +120,13 @@ public final class Predecessors implements OldArchives {
     /** For a command: returns once the old cluster confirms nothing more, if it reaches its archive. */
     public void end() {
         Posting posting = post();
-        if (posting.archives() == 0) {
+        if (!posting.failure().isEmpty()) {
             throw new CommandException("the old cluster could not be told to stop: "
-                    + (posting.failure().isEmpty() ? "no archive of it is known" : posting.failure())
+                    + posting.failure()
                     + ". If it is stopped for good, add --without-notice");
         }
         Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
-        long untilNanos = System.nanoTime() + Fence.STOPS_WITHIN_NANOS;
+        long untilNanos = System.nanoTime() + posting.stopsWithinNanos();
         for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(left);
         }
@@ -109,9 +136,77 @@ public final class Predecessors implements OldArchives {
         return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
     }
 
-    void copyTo(Path backup) {
-        notes().forEach(note ->
-                DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note))));
+    /** None if a bucket's key is among them, since a part would pass for the whole. */
+    List<Path> notesWithoutKeys() {
+        return notes().stream().anyMatch(Predecessors::isBucket) ? List.of() : notes();
+    }
+
+    void copyTo(Path backup, boolean withKeys) {
+        for (Path note : withKeys ? notes() : notesWithoutKeys()) {
+            DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note)));
+        }
+    }
+
+    private Posting post(List<Disk> archives) {
+        RestoredUpTo upTo = upTo();
+        List<PairNotes.Note> standbys = archives.stream()
+                .flatMap(archive -> PairNotes.in(archive, cluster.file().id()).stream())
+                .toList();
+        Set<Sites> pairs = new LinkedHashSet<>();
+        OldWitness.notedIn(cluster).ifPresent(pairs::add);
+        standbys.stream().filter(upTo::isBefore).forEach(later -> pairs.add(later.sites()));
+
+        String doubt = archives.isEmpty() ? "no archive of it is known" : upTo.doubt();
+        long leaseNanos = 0;
+        for (Sites pair : pairs) {
+            // Only the live site's archive has a note of the pair.
+            if (!OldWitness.tell(cluster, pair)
+                    && standbys.stream().noneMatch(noted -> noted.sites().pairing() == pair.pairing())) {
+                doubt = NEEDS_NO_LEASE;
+            }
+            leaseNanos = Math.max(leaseNanos, pair.leaseEndsWithinNanos());
+        }
+        archives.forEach(archive -> new EndNotices(archive)
+                .post(cluster.file().history(), UUID.randomUUID().toString()));
+        // A standby that cannot read the witness grants leases until it has seen its own notice.
+        return doubt.isEmpty() ? new Posting(Fence.STOPS_WITHIN_NANOS + leaseNanos, "") : Posting.failed(doubt);
+    }
+
+    private static String doubt(ClusterFolder backup, Venue last) {
+        if (last.owesFence()) {
+            return "it was itself restored and never opened, and its backup does not name the cluster before it";
+        }
+        return backup.file().site() > last.sites().live() && !last.sites().hasStandby() ? NEEDS_NO_LEASE : "";
+    }
+
+    /** For a backup. A log that went on into a later history owes the notice to the backup's own cluster too. */
+    private boolean namesAllBefore(Venue last) {
+        long history = cluster.file().history();
+        return (history == last.listing().history()
+                        || !ArchivePlace.notedIn(cluster).isEmpty())
+                && (history == History.UNKNOWN || namesOldArchive());
+    }
+
+    private boolean namesOldArchive() {
+        boolean isOnOwnStorage = ArchivePlace.folderNotedIn(cluster)
+                .map(archive -> HistoryFolders.before(
+                        HistoryFolders.storageOf(archive), cluster.file().history()))
+                .filter(earlier -> !earlier.isEmpty())
+                .isPresent();
+        return isWhole() && (archiveNotes().size() > 1 || isOnOwnStorage);
+    }
+
+    private boolean isWhole() {
+        return Files.exists(notes.resolve(OWN));
+    }
+
+    private RestoredUpTo upTo() {
+        Path file = notes.resolve(UP_TO);
+        return Files.notExists(file) ? RestoredUpTo.START : TomlFile.read(file, RestoredUpTo::read);
+    }
+
+    private List<Path> archiveNotes() {
+        return notes().stream().filter(note -> !note.endsWith(UP_TO)).toList();
     }
 
     private static boolean isBucket(Path note) {

@@ -16,7 +16,6 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
-import kestrel.cluster.OldWitness;
 import kestrel.cluster.Placer;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
@@ -57,6 +56,7 @@ public final class Restore {
     private final long untilStamp;
     private long history;
     private @Nullable ClusterFolder restored;
+    private @Nullable Venue replaced;
 
     /**
      * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
@@ -144,6 +144,11 @@ public final class Restore {
         return FolderEdits.uncertified(restored == null ? saved : restored);
     }
 
+    /** The last venue that {@link #into} replayed. */
+    public Venue replaced() {
+        return Objects.requireNonNull(replaced);
+    }
+
     /** The number of the history that {@link #into} began. */
     public long history() {
         return history;
@@ -203,9 +208,7 @@ public final class Restore {
     private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys, boolean drill) {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
-        if (!drill) {
-            OldWitness.note(folder, last.sites());
-        }
+        replaced = last;
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())

@@ -72,6 +72,17 @@ class FenceTest {
     }
 
     @Test
+    void looksThatHangHideNoNotice() {
+        cluster.archives().forEach(archive -> archive.listingTakes(Duration.ofSeconds(30)));
+        world.runFor(Duration.ofSeconds(3));
+        cluster.archives().forEach(archive -> archive.listingTakes(Duration.ZERO));
+        cluster.archives().forEach(FenceTest::postNotice);
+        world.runFor(OPENING);
+
+        assertThat(members).allMatch(FenceTest::saysWhy);
+    }
+
+    @Test
     void aRestartWithTheArchiveAwayForgetsNothing() {
         cluster.archives().forEach(FenceTest::postNotice);
         world.runFor(OPENING);

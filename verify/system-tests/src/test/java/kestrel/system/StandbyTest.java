@@ -201,13 +201,36 @@ class StandbyTest {
                     restored.succeed("up");
                     assertThat(restored.run("venue open").err()).contains("cannot be reached");
 
-                    Disk back = new FolderDisk(Files.move(files.resolve("away"), files.resolve(witness)));
-                    TestCluster.await(() ->
-                            back.list(back.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
+                    Files.move(files.resolve("away"), files.resolve(witness));
+                    awaitVerdict();
                     assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
                 }
             }
         }
+    }
+
+    @Test
+    void noBackupFromBeforeTheStandbyOpensBesideItOnceItIsPromoted() {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            first.succeed("backup", "--to=" + files.resolve("backup"));
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                second.succeed("standby promote");
+                awaitVerdict();
+            }
+        }
+        Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                .output();
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
+            restored.succeed("up");
+            assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
+        }
+    }
+
+    private void awaitVerdict() {
+        Disk told = new FolderDisk(files.resolve(witness));
+        TestCluster.await(
+                () -> told.list(told.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
     }
 
     private TestCluster addStandby(TestCluster live, Path out) {

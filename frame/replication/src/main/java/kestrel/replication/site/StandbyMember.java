@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * term: the members then elect one of themselves, whose log has all that any of them had passed on or confirmed.
  */
 public final class StandbyMember {
-
-    /** For clocks that run at different speeds. */
-    private static final int MARGINS_PER_LEASE = 10;
-
     private static final long WITNESS_GAP_NANOS = 500_000_000;
     /** A member that starts while the live site is away is live after this long, with what it has. */
     private static final long START_PATIENCE_NANOS = 3_000_000_000L;
@@ -68,8 +64,12 @@ public final class StandbyMember {
     /** Its disk may be from before its own promotion, so it grants nothing until it has read the witness. */
     private boolean mayGrant;
 
+    /** A member that its fence holds takes no turns, and so hears nothing from the witness. */
+    private boolean hasStepped;
+
     private boolean refuses;
     private long fencedAt = Agent.IDLE;
+    private boolean grants;
     private boolean caughtUp;
     private boolean live;
     private String shortfall = "it is starting";
@@ -93,6 +93,7 @@ public final class StandbyMember {
     /** One turn. Returns true, once, when the site has been promoted and the member must join its consensus. */
     public boolean step(long nowNanos) {
         ReplicatedLog log = owner.log();
+        hasStepped = true;
         followVenue();
         followWitness(nowNanos);
         if (isPromoted(log, nowNanos)) {
@@ -127,6 +128,8 @@ public final class StandbyMember {
 
     /** The end of a turn. Returns when the next is due. */
     public long flush(long nowNanos) {
+        grants = hasStepped && mayGrant;
+        hasStepped = false;
         return followed.step(nowNanos);
     }
 
@@ -197,7 +200,7 @@ public final class StandbyMember {
     private SiteLease.Answer answerForLease() {
         return refuses
                 ? SiteLease.Answer.PROMOTED
-                : mayGrant && !witness.saysRestored() ? SiteLease.Answer.GRANTED : SiteLease.Answer.UNSURE;
+                : grants && !witness.saysRestored() ? SiteLease.Answer.GRANTED : SiteLease.Answer.UNSURE;
     }
 
     private void followVenue() {
@@ -229,7 +232,7 @@ public final class StandbyMember {
                 || (log != null && log.tail().epoch() > 0)) {
             return true;
         }
-        long waitNanos = sites.leaseNanos() + sites.leaseNanos() / MARGINS_PER_LEASE;
+        long waitNanos = sites.leaseEndsWithinNanos();
         return sites.pairing() == spec.pairing()
                 && (sites.stage() == Sites.Stage.HANDED_OVER || nowNanos - waitNanos >= fencedAt);
     }

@@ -59,8 +59,7 @@ public final class WitnessFiles {
 
     /** One listing shows both that the storage is there and that nobody has been promoted. */
     Word read() {
-        disk.forgetListing(folder.path());
-        List<String> names = disk.list(folder.path());
+        List<String> names = disk.listAfresh(folder.path());
         if (!names.contains(MARK)) {
             throw new UncheckedIOException(folder.file(MARK) + " is not there", new IOException(MARK));
         }
@@ -92,7 +91,16 @@ public final class WitnessFiles {
             return false;
         }
         var _ = settle(LAST, Verdict.RESTORED);
-        return folder.numbers(VERDICT).stream().noneMatch(attachment -> read(attachment).verdict == Verdict.PROMOTED);
+        return words().noneMatch(word -> word.verdict == Verdict.PROMOTED);
+    }
+
+    /** Whether this attachment, or a later one, was ended by a detach. The live site may then need no lease. */
+    public boolean hasDetached(long attachment) {
+        return words().anyMatch(word -> word.verdict == Verdict.DETACHED && word.attachment >= attachment);
+    }
+
+    private Stream<Word> words() {
+        return folder.numbersAfresh(VERDICT).stream().map(this::read);
     }
 
     private Word read(long attachment) {

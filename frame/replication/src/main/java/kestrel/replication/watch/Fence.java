@@ -11,7 +11,6 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
-import kestrel.platform.Worker;
 
 /**
  * Stops a funds member for good once its venue has been restored and opened elsewhere. It looks for {@link EndNotices} in the
@@ -22,6 +21,9 @@ import kestrel.platform.Worker;
  */
 public final class Fence {
     private static final long LOOK_GAP_NANOS = 2_000_000_000L;
+    /** A look that has taken this long may hang, so the next begins beside it. */
+    private static final long STALL_NANOS = 1_000_000_000L;
+
     private static final long PAUSE_NANOS = 2_000_000_000L;
 
     /** A member that reaches its archive has stopped this long after a notice was posted. It allows as long again for a look. */
@@ -37,15 +39,16 @@ public final class Fence {
 
     private final Mesh mesh;
     private final Platform platform;
+    private final Disk archiveDisk;
     private final EndNotices archive;
     private final EndNotices kept;
     private final long history;
-    private final Worker worker;
+    private final Lookouts lookouts;
 
     private OptionalLong successor;
     private boolean mayHaveMissed = true;
     private long pauses;
-    private boolean looking;
+    private long looks;
     private long lookAt;
     private long tellAt;
     private long silentNanos;
@@ -58,9 +61,10 @@ public final class Fence {
         mesh = host.mesh();
         platform = host.platform();
         this.history = history;
+        this.archiveDisk = archiveDisk;
         archive = new EndNotices(archiveDisk);
         kept = new EndNotices(host.folder("").disk());
-        worker = platform.newWorker("fence");
+        lookouts = new Lookouts(platform, "fence");
         successor = kept.after(history);
         steppedAt = platform.nanos();
         steppedAtMicros = platform.wallMicros();
@@ -74,13 +78,19 @@ public final class Fence {
             tellOthers(nowNanos);
             return false;
         }
-        if (!looking && nowNanos >= lookAt) {
-            looking = true;
+        if (lookouts.hasRoom() && nowNanos >= lookAt) {
+            lookAt = nowNanos + STALL_NANOS;
+            long number = ++looks;
             long pausesBefore = pauses;
-            worker.submit(this::look, look -> onLook(look, pauses == pausesBefore));
+            lookouts.submit(this::look, look -> onLook(look, pauses == pausesBefore, number == looks));
         }
         mayHaveMissed &= silentNanos < SILENCE_NANOS;
         return !mayHaveMissed;
+    }
+
+    /** Where it looks. */
+    public Disk archiveDisk() {
+        return archiveDisk;
     }
 
     public boolean hasEnded() {
@@ -102,7 +112,7 @@ public final class Fence {
             failures = 0;
             lookAt = nowNanos;
         } else {
-            silentNanos += looking ? nowNanos - steppedAt : 0;
+            silentNanos += lookouts.isIdle() ? 0 : nowNanos - steppedAt;
         }
         steppedAt = nowNanos;
         steppedAtMicros = micros;
@@ -110,20 +120,30 @@ public final class Fence {
 
     private Look look() {
         try {
-            return new Look(true, archive.after(history));
+            return new Look(true, archive.afreshAfter(history));
         } catch (UncheckedIOException _) {
-            return new Look(false, OptionalLong.empty());
+            return new Look(false, glance());
         }
     }
 
-    private void onLook(Look look, boolean beganAfterLastPause) {
-        looking = false;
+    /** Storage that is full, or mounted only for reading, cannot be listed afresh, but may still show a notice. */
+    private OptionalLong glance() {
+        try {
+            return archiveDisk.canChangeFiles() ? archive.after(history) : OptionalLong.empty();
+        } catch (UncheckedIOException _) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private void onLook(Look look, boolean beganAfterLastPause, boolean isLatest) {
         look.successor.ifPresent(this::end);
         silentNanos = look.answered ? 0 : silentNanos;
         if (beganAfterLastPause) {
             failures = look.answered ? 0 : Math.min(FAILURES, failures + 1);
             mayHaveMissed &= !look.answered && failures < FAILURES;
-            lookAt = platform.nanos() + (mayHaveMissed ? RETRY_NANOS : LOOK_GAP_NANOS);
+            if (isLatest) {
+                lookAt = platform.nanos() + (mayHaveMissed ? RETRY_NANOS : LOOK_GAP_NANOS);
+            }
         }
     }
 

@@ -11,18 +11,18 @@ public interface OldArchives {
     /** Puts the notice in every one, and blocks until that is durable. */
     Posting post();
 
-    /** The failure is empty if all have the notice. */
-    record Posting(int archives, String failure) {
+    /** The failure is empty if all have the notice. The old cluster then stops within the given time. */
+    record Posting(long stopsWithinNanos, String failure) {
         public static Posting failed(String why) {
             return new Posting(0, why);
         }
 
         Encoder encode() {
-            return new Encoder().varint(archives).text(failure);
+            return new Encoder().varint(stopsWithinNanos).text(failure);
         }
 
         static Posting read(Decoder in) {
-            return new Posting(in.count(), in.text());
+            return new Posting(in.varint(), in.text());
         }
     }
 }

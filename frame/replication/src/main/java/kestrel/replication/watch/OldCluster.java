@@ -120,18 +120,10 @@ public final class OldCluster {
         if (!posting.failure().isEmpty()) {
             complaints.add(member + ": " + posting.failure());
         } else if (endedAt == NEVER) {
-            mesh.platform()
-                    .note(member + " has put the notice that ends the old cluster in " + posting.archives()
-                            + " archives");
-            // A host that found none has only its own storage to go by, and another's may hold an old history.
-            endedAt = posting.archives() == 0 ? NEVER : nowNanos + Fence.STOPS_WITHIN_NANOS;
+            mesh.platform().note(member + " has posted the notice that ends the old cluster");
+            endedAt = nowNanos + posting.stopsWithinNanos();
         }
-        if (--unanswered > 0 || endedAt != NEVER) {
-            return;
-        }
-        if (complaints.size() < mesh.spec().members(partition).size()) {
-            endedAt = nowNanos;
-        } else {
+        if (--unanswered == 0 && endedAt == NEVER) {
             String why = String.join("; ", complaints);
             mesh.platform().note("the old cluster could not be told to stop: " + why);
             failedAt = nowNanos;

@@ -46,6 +46,11 @@ final class AilingDisk implements Disk {
     }
 
     @Override
+    public List<String> listAfresh(String folder) {
+        return disk.listAfresh(folder);
+    }
+
+    @Override
     public void rename(String from, String to) {
         disk.rename(from, to);
     }

@@ -1,0 +1,58 @@
+package kestrel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FreshListingTest {
+    @TempDir
+    Path root = Path.of("");
+
+    private final Map<String, List<String>> listings = new HashMap<>();
+    private final Set<String> absent = new HashSet<>();
+
+    @Test
+    void itShowsWhatAnotherHostHasStored() throws IOException {
+        FreshListing fresh = new FreshListing(root, this::listThroughMount);
+        assertThat(fresh.of("ended")).isEmpty();
+
+        Files.createFile(Files.createDirectory(root.resolve("ended")).resolve("first"));
+        assertThat(fresh.of("ended")).containsExactly("first");
+
+        Files.createFile(root.resolve("ended/second"));
+        assertThat(listThroughMount("ended")).doesNotContain("second");
+        assertThat(fresh.of("ended")).containsExactly("first", "second");
+        assertThat(new FolderDisk(root).list("")).containsExactly("ended");
+        assertThat(new FolderDisk(root).list("ended")).hasSize(2);
+    }
+
+    @Test
+    void aListingThatStaysOldIsNoAnswer() {
+        FreshListing fresh = new FreshListing(root, _ -> List.of("ended"));
+
+        assertThatThrownBy(() -> fresh.of("")).hasMessageContaining("cache of listings");
+    }
+
+    /** It remembers absent names for ever, and a listing until this host makes a file there. */
+    private List<String> listThroughMount(String folder) {
+        if (absent.contains(folder) || Files.notExists(root.resolve(folder))) {
+            absent.add(folder);
+            return List.of();
+        }
+        List<String> stored = new FolderDisk(root).list(folder);
+        if (stored.stream().anyMatch(name -> name.startsWith("."))) {
+            listings.remove(folder);
+        }
+        return listings.computeIfAbsent(folder, _ -> stored);
+    }
+}

@@ -1,0 +1,31 @@
+package kestrel.cluster;
+
+import kestrel.protocol.History;
+import kestrel.replication.site.PairNotes;
+
+/**
+ * The last venue of the old cluster that a restore saw. It knows nothing of a standby that was made later.
+ *
+ * @param doubt why no notice can be known to end the old cluster, or an empty text. It needs no escaping
+ */
+record RestoredUpTo(long history, long venueVersion, String doubt) {
+    /** For a restore that left no such note. */
+    static final RestoredUpTo START = new RestoredUpTo(History.FIRST, 0, "");
+
+    static RestoredUpTo read(TomlFile toml) {
+        return new RestoredUpTo(toml.number("history"), toml.number("venue"), toml.text("doubt"));
+    }
+
+    boolean isBefore(PairNotes.Note standby) {
+        return standby.history() == history ? standby.version() > venueVersion : standby.history() > history;
+    }
+
+    String toml() {
+        return """
+                version = %s
+                history = %s
+                venue = %s
+                doubt = "%s"
+                """.formatted(TomlFile.VERSION, history, venueVersion, doubt);
+    }
+}

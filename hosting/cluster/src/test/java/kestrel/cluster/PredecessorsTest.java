@@ -1,0 +1,149 @@
+package kestrel.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import kestrel.log.EndNotices;
+import kestrel.protocol.Asset;
+import kestrel.protocol.History;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives.Posting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Folders that are backed up and restored with no data. */
+class PredecessorsTest {
+    private static final Listing LISTING = new Listing(
+            1,
+            1,
+            List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),
+            List.of(new Pair(0, "A-B", 0, 1, 1, 1, 0, 0, 1000, 0)));
+    private static final Venue ALONE =
+            new Venue(9, LISTING, List.of(), new Placement(List.of(List.of("b"), List.of("b"), List.of("c"))));
+
+    private final Path files;
+    private final ClusterFolder first;
+    private final Path witness;
+    private final Venue attached;
+    private long histories;
+
+    PredecessorsTest(@TempDir Path files) throws IOException {
+        this.files = files;
+        first = ClusterFolder.create(files.resolve("first"), new ClusterPlan(Layout.SMALL), LISTING);
+        Files.createDirectories(first.archiveDir().resolve("funds-0"));
+        witness = Files.createDirectories(files.resolve("witness/sites-0000000000000007"));
+        Files.createFile(witness.resolve("witness.txt"));
+        attached = ALONE.withSites(Sites.FIRST
+                .paired(7, files.resolve("witness").toString(), 10_000)
+                .attachedAt(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVenueThatNeverOpenedHandsOnItsOldCluster(boolean inArchive) throws IOException {
+        ClusterFolder second = restoreUnopened(restore(first, ALONE, false), inArchive);
+
+        assertThat(post(second).failure()).isEmpty();
+        assertThat(first.archiveDir().resolve(EndNotices.FOLDER)).isNotEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVenueThatNeverOpenedHandsOnItsOldWitness(boolean inArchive) throws IOException {
+        settle("promoted");
+
+        ClusterFolder second = restoreUnopened(restore(first, attached, false), inArchive);
+
+        assertThat(post(second).failure()).contains("has moved to its standby site");
+        assertThat(post(restoreUnopened(second, inArchive)).failure()).contains("has moved to its standby site");
+    }
+
+    @Test
+    void anOldArchiveThatIsAwayAtTheSecondRestoreIsStillOwedItsNotice() throws IOException {
+        ClusterFolder unopened = restore(first, ALONE, false);
+        Path away = Files.move(first.archiveDir(), files.resolve("away"));
+        ClusterFolder second = restoreUnopened(unopened, false);
+        assertThat(post(second).failure()).contains("the old archive is not in");
+
+        Files.move(away, first.archiveDir());
+
+        assertThat(post(second).failure()).isEmpty();
+    }
+
+    @Test
+    void aBackupThatDoesNotNameWhatItsVenueOwedNeedsTheOperatorsWord() throws IOException {
+        ClusterFolder unopened = restore(first, ALONE, false);
+        ClusterFolder.deleteTree(unopened.path().resolve("credentials/predecessors"));
+
+        ClusterFolder second = restoreUnopened(unopened, true);
+
+        assertThat(post(second).failure()).contains("does not name the cluster before it");
+        assertThat(post(restoreUnopened(second, true)).failure()).contains("does not name the cluster before it");
+    }
+
+    @Test
+    void anOldClusterWithNoKnownArchiveNeedsTheOperatorsWord() throws IOException {
+        ClusterFolder.deleteTree(first.archiveDir());
+
+        ClusterFolder restored = restore(first, ALONE, false);
+
+        assertThat(post(restored).failure()).contains("no archive of it is known");
+        assertThat(post(restoreUnopened(restored, false)).failure()).isNotEmpty();
+    }
+
+    @Test
+    void theLeaseOfAnOldSiteIsWaitedOut() throws IOException {
+        assertThat(post(restore(first, attached, false)).stopsWithinNanos())
+                .isGreaterThan(Fence.STOPS_WITHIN_NANOS + attached.sites().leaseNanos());
+    }
+
+    @Test
+    void theWitnessAloneDoesNotEndASiteThatDetachedItsStandby() throws IOException {
+        settle("detached");
+
+        assertThat(post(restore(first, attached, false)).failure()).contains("needs no lease");
+    }
+
+    private void settle(String verdict) throws IOException {
+        Files.writeString(
+                witness.resolve("%020d.verdict".formatted(attached.sites().attachment())), verdict);
+    }
+
+    private static Posting post(ClusterFolder restored) {
+        return new Predecessors(restored).post();
+    }
+
+    private ClusterFolder restoreUnopened(ClusterFolder unopened, boolean inArchive) throws IOException {
+        Listing listing =
+                LISTING.with(LISTING.standing().with(new History(unopened.file().history(), 1)));
+        return restore(unopened, ALONE.withListing(listing).owingFence(true), inArchive);
+    }
+
+    private ClusterFolder restore(ClusterFolder old, Venue last, boolean inArchive) throws IOException {
+        Path backup =
+                Files.createDirectories((inArchive ? old.archiveDir() : files).resolve("backups/" + UUID.randomUUID()));
+        if (inArchive) {
+            FolderEdits.saveWithoutKeys(old, old.members(), backup);
+        } else {
+            FolderEdits.save(old, old.members(), backup);
+        }
+        ClusterFolder saved = FolderEdits.saved(backup);
+        histories++;
+        ClusterFolder restored = FolderEdits.restore(
+                saved, saved.members(), files.resolve("restored-" + histories), folder -> folder.setHistory(histories));
+        Files.createDirectories(restored.archiveDir());
+        var _ = new Predecessors(restored).note(saved, List.of(), last);
+        return restored;
+    }
+}

@@ -38,6 +38,11 @@ record OwnedDisk(Disk disk, ArchiveOwner owner) implements Disk {
     }
 
     @Override
+    public List<String> listAfresh(String folder) {
+        return disk.listAfresh(folder);
+    }
+
+    @Override
     public void forgetListing(String folder) {
         disk.forgetListing(folder);
     }

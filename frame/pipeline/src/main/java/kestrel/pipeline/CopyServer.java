@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
+import kestrel.log.Proof;
 import kestrel.log.Segments;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.mesh.Mesh;
@@ -51,6 +52,7 @@ final class CopyServer {
     private void readBlock(Decoder question, Consumer<Encoder> answer) {
         Source source = host.source(question.text());
         long position = question.varint();
+        boolean toProve = question.hasRemaining() && question.flag();
         Log log = source == null ? null : source.store().log();
         // The asker would give up what lies before the start, which may be lost here and not trimmed.
         if (source == null || log == null || (position < log.start() && !log.knowsStart())) {
@@ -61,12 +63,17 @@ final class CopyServer {
         long limit = Math.min(source.visible(), log.durable());
         int wanted = log.options().blockBytes();
         log.flush();
-        answerFrom(host.readWorker, out -> readBlock(log.segments(), position, start, limit, wanted, out), out -> {
-            if (out.isEmpty() && position < limit && source.store().wholeness().hasLog()) {
-                source.store().suspectDamage();
-            }
-            answer.accept(out);
-        });
+        answerFrom(
+                host.readWorker,
+                out -> readBlock(log.segments(), position, toProve, start, limit, wanted, out),
+                out -> {
+                    if (out.isEmpty()
+                            && position < limit
+                            && source.store().wholeness().hasLog()) {
+                        source.store().suspectDamage();
+                    }
+                    answer.accept(out);
+                });
     }
 
     private void tellStart(Decoder question, Consumer<Encoder> answer) {
@@ -75,14 +82,20 @@ final class CopyServer {
         answer.accept(log == null ? new Encoder() : new Encoder().varint(log.heldFrom(question.varint())));
     }
 
-    private void readBlock(Segments segments, long position, long start, long limit, int wanted, Encoder out) {
+    /** Entries in the wrong place have valid checksums, so they are proved for an asker that knows no chain to hold them to. */
+    private void readBlock(
+            Segments segments, long position, boolean toProve, long start, long limit, int wanted, Encoder out) {
         if (position < start) {
             Cursor first = segments.startCursor(start);
             if (first != null) {
                 first.write(out.u8(TRIMMED));
             }
         } else if (position < limit && segments.read(position, limit, wanted, block) && !block.isEmpty()) {
+            Cursor claimed = new Cursor(position, block.chainAt(position));
             block.write(position, block.end(), out.u8(BLOCK));
+            if (toProve && segments.prove(claimed, limit, wanted, block) != Proof.GENUINE) {
+                out.clear();
+            }
         }
     }
 

@@ -75,12 +75,10 @@ final class Mender {
         } else if (peers.isEmpty()) {
             doWithoutPeers();
         } else {
+            Encoder question = new Encoder().text(store.service()).varint(position);
             host.mesh()
                     .link(peers.get(attempts % peers.size()))
-                    .call(
-                            MessageType.READ_BLOCK,
-                            new Encoder().text(store.service()).varint(position),
-                            this::onAnswer);
+                    .call(MessageType.READ_BLOCK, question.flag(known == null), this::onAnswer);
         }
     }
 
@@ -201,6 +199,7 @@ final class Mender {
         }
     }
 
+    /** With no chain to compare, another copy has been asked to prove its block. */
     private boolean follows() {
         return known == null || block.chainAt(position) == known.chain();
     }

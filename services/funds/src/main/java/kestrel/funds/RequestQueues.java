@@ -59,12 +59,15 @@ public final class RequestQueues {
         final long batch;
         final long deadline;
         final long serial;
+        /** As it came. A quote that fails while it waits becomes a pull. */
+        final boolean cancels;
 
         @Nullable
         Hold hold;
 
         private Waiting(Attachment from, Request request, long batch, long deadline, long serial) {
             this.serial = serial;
+            cancels = request.cancels();
             this.from = from;
             this.request = new Request().copyFrom(request);
             this.batch = batch;
@@ -147,7 +150,7 @@ public final class RequestQueues {
         Waiting waiting = queue.note(copy(from, request));
         queue.line.add(waiting);
         queue.senders.add(from);
-        queue.cancels += request.cancels() ? 1 : 0;
+        queue.cancels += waiting.cancels ? 1 : 0;
         if (request.action == Action.NEW) {
             queue.newOrders.put(request.clientOrderId, waiting);
         }
@@ -320,7 +323,7 @@ public final class RequestQueues {
         }
 
         private boolean hasCancelBehind(Waiting head) {
-            return cancels > (head.request.cancels() ? 1 : 0);
+            return cancels > (head.cancels ? 1 : 0);
         }
 
         private Barriers.Wait waitOf(Waiting head) {
@@ -339,7 +342,7 @@ public final class RequestQueues {
             forget(head);
             endHold(head);
             newOrders.remove((Object) head.request.clientOrderId, head);
-            cancels -= head.request.cancels() ? 1 : 0;
+            cancels -= head.cancels ? 1 : 0;
             if (line.isEmpty()) {
                 senders.clear();
             }

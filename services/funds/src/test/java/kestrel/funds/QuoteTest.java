@@ -42,6 +42,21 @@ class QuoteTest extends Story {
     }
 
     @Test
+    void aQuoteThatFailsInLineLeavesNoCancelWaitingForADeadShard() {
+        answers(buy(1, BTC_USD, 1, 1));
+        client.send(bid(2, 10, 1000));
+        client.send(buy(3, ETH_USD, 1, 1));
+        client.send(buy(4, BTC_USD, 2000, 1));
+        for (int turn = 0; turn < 3; turn++) {
+            venue.turn(0);
+        }
+        group.deadShards.set(1);
+
+        assertThat(answers(cancel(5, BTC_USD, 1))).containsExactly("locked 0");
+        group.deadShards.clear();
+    }
+
+    @Test
     void aQuoteThatFailsPullsTheOldPricesAndNamesItsCause() {
         Ladder.Builder tooMany = Ladder.builder();
         for (int price = 1; price < 100; price++) {

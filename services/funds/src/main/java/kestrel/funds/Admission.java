@@ -6,6 +6,7 @@ import java.util.Arrays;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
@@ -130,13 +131,34 @@ final class Admission {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
         if (request.isOfLadder()) {
-            return TermsCheck.judgeForLadder(request, state.pair(request.pair));
+            return judgeForLadder(request);
         }
         Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
         if (fault == null && !request.isPlain()) {
             fault = TermsCheck.faultInOptions(request);
         }
         return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
+    }
+
+    /** A quote must not fail, and so pull its ladder, for a guard that may have been lifted. */
+    private @Nullable Reason judgeForLadder(Request request) {
+        Pair pair = state.pair(request.pair);
+        boolean placed = request.placesLevels();
+        Reason fault = TermsCheck.judgeForLadder(request, pair);
+        boolean isInDoubt = placed
+                && !request.placesLevels()
+                && state.lag.weigh(Ladder.of(request).faultOn(pair)) == Reason.NOT_READY
+                && receipts.repeat(request) == null;
+        return isInDoubt ? Reason.NOT_READY : fault;
+    }
+
+    /** For a request that has waited, since a quote's guards may have changed. Returns whether it has been answered. */
+    boolean judgeAgain(Attachment from, Request request) {
+        Reason fault = request.placesLevels() ? judgeForLadder(request) : null;
+        if (fault != null) {
+            deny(from, request, fault);
+        }
+        return fault != null;
     }
 
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */

@@ -181,7 +181,8 @@ public final class RequestQueues {
     private boolean isUndecided(Waiting waiting) {
         if (waiting.from.ended
                 || admission.repeatAnswer(waiting.from, waiting.request)
-                || admission.rejectIfRevoked(waiting.from, waiting.request)) {
+                || admission.rejectIfRevoked(waiting.from, waiting.request)
+                || admission.judgeAgain(waiting.from, waiting.request)) {
             return false;
         }
         boolean cutOff = !waiting.request.cancels() && waiting.serial <= cutoffs.get(waiting.request.account);

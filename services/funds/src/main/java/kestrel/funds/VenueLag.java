@@ -13,6 +13,7 @@ public final class VenueLag {
             Reason.UNKNOWN_ASSET,
             Reason.PAIR_CANCEL_ONLY,
             Reason.PAIR_POST_ONLY,
+            Reason.PAIR_AUCTION,
             Reason.ACCOUNT_FROZEN,
             Reason.BELOW_MIN_VALUE,
             Reason.ABOVE_MAX_QUANTITY);

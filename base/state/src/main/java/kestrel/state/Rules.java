@@ -113,6 +113,11 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
+    /** What ends a breaker's pause does so during a halt too. */
+    public boolean endPausesInHalts() {
+        return reach(Rulebook.V0_6_0);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -8,6 +8,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.market.Indication;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.state.Rules;
 import kestrel.state.PairRegistry;
 
 /**
@@ -27,6 +28,7 @@ final class Auctions {
     private static final int PRICING = 1;
     private static final int TRADING = 2;
 
+    private final Rules rules;
     private final PairRegistry pairs;
     private final Phases phases;
     private final PriceLimits limits;
@@ -41,6 +43,7 @@ final class Auctions {
 
     Auctions(
             Memory memory,
+            Rules rules,
             PairRegistry pairs,
             Phases phases,
             PriceLimits limits,
@@ -50,6 +53,7 @@ final class Auctions {
             PriceSearch search,
             Uncross uncross,
             WorkBudget budget) {
+        this.rules = rules;
         this.pairs = pairs;
         this.phases = phases;
         this.limits = limits;
@@ -90,6 +94,9 @@ final class Auctions {
     }
 
     boolean take(Prompt prompt) {
+        if (prompt.endsPause() && rules.endPausesInHalts()) {
+            phases.endPause(prompt.pair());
+        }
         if (!follow(pairs.get(prompt.pair()), prompt.endsPause())) {
             return false;
         }

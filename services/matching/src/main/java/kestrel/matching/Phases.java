@@ -47,6 +47,11 @@ final class Phases {
         report(pair, Kind.entering(phase), 0, 0);
     }
 
+    /** The phase stays until the pair is next looked at. */
+    void endPause(int pair) {
+        rows.set(pair, PAUSE_END, 0);
+    }
+
     void trip(int pair, long pauseEndMicros) {
         set(pair, Phase.BREAKER, pauseEndMicros);
         rows.set(pair, UNREPORTED, 1);

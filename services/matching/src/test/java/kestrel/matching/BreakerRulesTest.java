@@ -106,6 +106,14 @@ class BreakerRulesTest {
         assertThat(desk.change(PAIR)).startsWith("uncross takes 7: 1@50");
     }
 
+    @Test
+    void aPauseThatIsEndedDuringAHaltIsOverAfterIt() {
+        haltDuringAPause();
+        assertThat(desk.prompt(true, 0)).isEmpty();
+        desk.list(PAIR);
+        assertThat(desk.prompt(false, 0)).startsWith("uncross takes 7: 1@50");
+    }
+
     private void haltDuringAPause() {
         desk.limit(1, BUY, 1, 50);
         desk.limit(2, SELL, 1, 50);

@@ -338,6 +338,9 @@ final class ReferenceShard {
                 report(pair, Kind.AUCTION, 0, 0, 0);
             }
         } else if (state == PairState.HALTED || state == PairState.CANCEL_ONLY) {
+            if (endsPause) {
+                pauseEnds.remove(pair);
+            }
             if (phase == Phase.AUCTION || phase == Phase.BREAKER) {
                 phases.put(pair, Phase.SUSPENDED);
                 report(pair, Kind.SUSPENDED, 0, 0, 0);

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import kestrel.protocol.Rulebook;
 import static kestrel.state.RecordTable.NONE;
 
 /**
@@ -10,7 +11,7 @@ public final class FillLimits {
     private static final int MOST = 0;
     private static final int WINDOW_MICROS = 1;
     private static final int TRIPPED = 2;
-    /** Of the fills that it remembers. It stays below the limit, so it cannot overflow. */
+    /** Of the fills in the window that ends with the newest. It stays below the limit, so it cannot overflow. */
     private static final int SUM = 3;
     // Those fills are numbered from the one to just below the other.
     private static final int OLDEST = 4;
@@ -22,16 +23,22 @@ public final class FillLimits {
     /** Each new fill has this many others looked at, so that those of a limit which has fallen quiet go too. */
     private static final int SWEPT_PER_FILL = 2;
 
+    /** It bounds the work for one fill. One that is later still counts at the time of the furthest of these. */
+    static final int MAX_OVERTAKING_FILLS = 1024;
+
     private final RecordTable limits;
     /** By the limit's slot and the fill's number. */
     private final RecordTable fills;
 
     private final LongArray sweep;
+    /** By the limit's slot, how many fills before its window are kept for those that may come late. */
+    private final LongArray kept;
 
     public FillLimits(Memory memory) {
         limits = memory.newTable(NEXT + 1);
         fills = memory.newTable(AMOUNT + 1);
         sweep = memory.newArray();
+        kept = memory.addedIn(Rulebook.V0_6_0).newArray();
     }
 
     public int size() {
@@ -89,6 +96,92 @@ public final class FillLimits {
         return false;
     }
 
+    /**
+     * As {@link #count}, for fills that come in any order: it trips if any window with this one in it reaches the limit.
+     *
+     * @param heardMicros no fill is expected from before this any more
+     */
+    public boolean countInAnyOrder(long account, long scope, long amount, long fillMicros, long heardMicros) {
+        int limit = counting(account, scope);
+        if (limit == NONE) {
+            return false;
+        }
+        long window = limits.get(limit, WINDOW_MICROS);
+        long earliest = Math.min(heardMicros, fillMicros);
+        forgetUpTo(limit, earliest - window);
+        sweepSome(earliest);
+        long last = limits.get(limit, NEXT) - 1;
+        long micros = Math.max(fillMicros, get(limit, last - MAX_OVERTAKING_FILLS, MICROS));
+        long windowStart = Math.max(micros, get(limit, last, MICROS)) - window;
+        for (long oldest = limits.get(limit, OLDEST); oldest <= last && get(limit, oldest, MICROS) <= windowStart; oldest++) {
+            limits.add(limit, SUM, -get(limit, oldest, AMOUNT));
+            keepOneMore(limit);
+        }
+        if (wouldReach(limit, amount, micros)) {
+            limits.set(limit, TRIPPED, 1);
+            return true;
+        }
+        boolean isNew = insert(limit, amount, micros);
+        if (micros > windowStart) {
+            limits.add(limit, SUM, amount);
+        } else if (isNew) {
+            keepOneMore(limit);
+        }
+        return false;
+    }
+
+    /** Slides the window back, from ending with the newest fill to ending with this one. */
+    private boolean wouldReach(int limit, long amount, long micros) {
+        long sum = limits.get(limit, SUM);
+        long low = limits.get(limit, OLDEST);
+        for (long high = limits.get(limit, NEXT) - 1; ; high--) {
+            long end = Math.max(micros, get(limit, high, MICROS));
+            long start = end - limits.get(limit, WINDOW_MICROS);
+            while (low > first(limit) && get(limit, low - 1, MICROS) > start) {
+                sum += get(limit, --low, AMOUNT);
+            }
+            if (micros > start && amount >= limits.get(limit, MOST) - sum) {
+                return true;
+            } else if (end == micros) {
+                return false;
+            }
+            sum -= get(limit, high, AMOUNT);
+        }
+    }
+
+    /** In the order of time. Returns false if it was added to a fill of the same time. */
+    private boolean insert(int limit, long amount, long micros) {
+        long place = limits.get(limit, NEXT);
+        while (get(limit, place - 1, MICROS) > micros) {
+            place--;
+        }
+        if (place > first(limit) && get(limit, place - 1, MICROS) == micros) {
+            fills.add(fills.find(limit, place - 1), AMOUNT, amount);
+            return false;
+        }
+        for (long number = limits.add(limit, NEXT, 1) - 1; number >= place; number--) {
+            int fill = fills.findOrInsert(limit, number);
+            fills.set(fill, MICROS, number == place ? micros : get(limit, number - 1, MICROS));
+            fills.set(fill, AMOUNT, number == place ? amount : get(limit, number - 1, AMOUNT));
+        }
+        return true;
+    }
+
+    private void keepOneMore(int limit) {
+        limits.add(limit, OLDEST, 1);
+        kept.add(limit, 1);
+    }
+
+    /** The number of the earliest fill that is remembered. */
+    private long first(int limit) {
+        return limits.get(limit, OLDEST) - kept.get(limit);
+    }
+
+    /** Zero if there is no such fill. */
+    private long get(int limit, long number, int field) {
+        return fills.get(fills.find(limit, number), field);
+    }
+
     private int counting(long account, long scope) {
         int limit = limits.size() == 0 ? NONE : limits.find(account, scope);
         return limits.get(limit, TRIPPED) == 0 ? limit : NONE;
@@ -107,9 +200,13 @@ public final class FillLimits {
 
     private void forgetUpTo(int limit, long micros) {
         for (int fill;
-                (fill = fills.find(limit, limits.get(limit, OLDEST))) != NONE && fills.get(fill, MICROS) <= micros; ) {
-            limits.add(limit, SUM, -fills.get(fill, AMOUNT));
-            limits.add(limit, OLDEST, 1);
+                (fill = fills.find(limit, first(limit))) != NONE && fills.get(fill, MICROS) <= micros; ) {
+            if (kept.get(limit) > 0) {
+                kept.add(limit, -1);
+            } else {
+                limits.add(limit, SUM, -fills.get(fill, AMOUNT));
+                limits.add(limit, OLDEST, 1);
+            }
             fills.remove(fill);
         }
     }

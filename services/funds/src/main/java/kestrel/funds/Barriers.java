@@ -1,6 +1,7 @@
 package kestrel.funds;
 
 import java.util.Arrays;
+import kestrel.protocol.Stamp;
 import java.util.BitSet;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
@@ -79,11 +80,25 @@ public final class Barriers {
     ReportCursor places() {
         ReportCursor places = context.resultsCursor();
         for (int shard = 0; shard < places.shards(); shard++) {
-            long known = Math.max(state.lanes.appliedStamp(shard), shard < watermarks.length ? watermarks[shard] : 0);
             // Zero would say that the stamp is not known.
-            places.advance(shard, places.position(shard), places.chain(shard), Math.max(1, known));
+            places.advance(shard, places.position(shard), places.chain(shard), Math.max(1, knownStamp(shard)));
         }
         return places;
+    }
+
+    /** The time up to which funds has every shard's results. */
+    long heardMicros() {
+        long stamp = Long.MAX_VALUE;
+        for (int shard = 0; shard < state.listing().shards(); shard++) {
+            if (state.listing().partitions() > 1 || state.lanes.backlog(shard) > 0) {
+                stamp = Math.min(stamp, knownStamp(shard));
+            }
+        }
+        return Stamp.micros(stamp);
+    }
+
+    private long knownStamp(int shard) {
+        return Math.max(state.lanes.appliedStamp(shard), shard < watermarks.length ? watermarks[shard] : 0);
     }
 
     /** Follows a shard's entry. The account is that of the request that the entry cut short, or zero. */

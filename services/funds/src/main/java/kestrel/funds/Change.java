@@ -147,12 +147,14 @@ enum Change {
     VALUE_LIMIT_SENT(5),
     /** Account, asset, the shard that has set the limit. */
     VALUE_LIMIT_ANSWERED(3),
-    /** Account, asset, the value of a level's fill, its time. */
+    /** Account, asset, the value of a level's fill, its time. Of 0.6.0-SNAPSHOT. */
     VALUE_COUNTED(4),
     /** The key that has had an account quote a pair for the first time, in a table that is over half full. */
     QUOTER_CHARGED(1),
     /** A key's tag, and then as {@link #SEQUENCE_NOTED}. */
-    KEYS_SEQUENCE_NOTED(4);
+    KEYS_SEQUENCE_NOTED(4),
+    /** As {@link #VALUE_COUNTED}, and then the time up to which funds has every shard's fills. */
+    VALUE_COUNTED_IN_ANY_ORDER(5);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -19,6 +19,8 @@ import kestrel.state.Lookahead;
 
 /** Makes the {@link Effect}s of the shard logs and the ledger. It fetches for a group, and then makes them in order. */
 final class Feedback {
+    private static final long LATEST_FILL_MICROS = 60_000_000;
+
     private final FundsState state;
     private final Recorder recorder;
     private final Barriers barriers;
@@ -149,13 +151,19 @@ final class Feedback {
         long lots = terms.i64();
         recorder.fillLevel(standIn, side, effect.id(), price, lots, effect.units());
         Pair pair = state.pair(effect.subject());
+        long micros = terms.i64();
         if (state.quotes.values.watches(effect.account(), pair.quote(), pair.shard())
-                && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), terms.i64())) {
+                && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), micros, heardMicros(micros))) {
             recorder.send(ValueLimit.trip(effect.account(), pair.quote()));
         }
     }
 
-    /** One shard's fills can reach a limit although the sum does not, if another shard's later fills have moved the window on. */
+    /** Fills are kept for a shard that is behind, but not for ever for one that is dead. */
+    private long heardMicros(long fillMicros) {
+        return Math.clamp(barriers.heardMicros(), Math.max(0, fillMicros - LATEST_FILL_MICROS), fillMicros);
+    }
+
+    /** One shard's fills can reach a limit although the sum does not, if they came too late to be counted exactly. */
     private void onChanged(LadderChange change) {
         Pair pair = state.pair(change.pair);
         if (change.cause == LadderChange.Cause.VALUE_TRIP

@@ -399,14 +399,14 @@ public final class Recorder {
     }
 
     /** Returns whether it trips the account's limit. */
-    boolean countValue(long account, int asset, long units, long micros) {
-        Change.VALUE_COUNTED
+    boolean countValue(long account, int asset, long units, long micros, long heardMicros) {
+        Change.VALUE_COUNTED_IN_ANY_ORDER
                 .start(body)
                 .varint(account)
                 .varint(asset)
                 .varint(units)
-                .varint(micros);
-        return state.quotes.values.sums.count(account, asset, units, micros);
+                .varint(micros).varint(heardMicros);
+        return state.quotes.values.sums.countInAnyOrder(account, asset, units, micros, heardMicros);
     }
 
     /** Returns the change, which lasts until the next call. */

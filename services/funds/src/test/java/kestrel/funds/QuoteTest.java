@@ -21,6 +21,8 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class QuoteTest extends Story {
     QuoteTest() {
@@ -282,6 +284,29 @@ class QuoteTest extends Story {
                 .containsOnly("unsupported");
         assertThat(answers(new Request().protect(ANN, 5, BTC_USD, 1, 0), new Request().protect(ANN, 6, BTC_USD, -1, 1)))
                 .containsExactly("bad_time", "bad_quantity");
+    }
+
+    /** The window is a second, and the faster shard has a third fill long after the other two. */
+    @ParameterizedTest
+    @CsvSource({"500, true", "1500, false"})
+    void aLateShardsFillCountsInItsOwnWindow(long millisApart, boolean trips) {
+        answers(
+                new Request().protectByValue(ANN, 1, BTC_USD, 15, 1000),
+                bid(2, 10, 5),
+                new Request().quote(ANN, 3, ETH_USD, Ladder.builder().bid(10, 5).build()));
+        client.send(sell(4, ETH_USD, 10, 1));
+        venue.turn(0);
+        group.deadShards.set(1);
+        passMillis(millisApart);
+        answers(sell(5, BTC_USD, 10, 1));
+        passMillis(3000);
+        answers(sell(6, BTC_USD, 1, 1));
+        assertThat(openIds()).hasSize(2);
+
+        group.deadShards.clear();
+        venue.run();
+
+        assertThat(openIds()).hasSize(trips ? 0 : 2);
     }
 
     private void quoteTwoShardsUnderALimitOf(long units) {

@@ -390,13 +390,15 @@ final class Admission {
         if (removals.isInDoubt(request)) {
             return Reason.NOT_READY;
         }
-        // Those who cause an overload are refused first.
-        long mostBacklog = capacity.limits().shardBacklog();
-        boolean overloaded = backlog >= mostBacklog && (backlog >= mostBacklog * 3 / 2 || !throttles.isLight(key));
-        if (overloaded || !removals.expireAheadOfOrder()) {
+        if (isOverloaded(key, backlog, capacity.limits().shardBacklog()) || !removals.expireAheadOfOrder()) {
             return Reason.OVERLOADED;
         }
         return request.action == Action.NEW && !hasRoomFor(key, request) ? Reason.AT_CAPACITY : null;
+    }
+
+    /** Those who cause an overload are refused first. */
+    boolean isOverloaded(Throttle key, long backlog, long most) {
+        return backlog >= most && (backlog >= most * 3 / 2 || !throttles.isLight(key));
     }
 
     private boolean hasRoomForOptions(Throttle key, Request request) {

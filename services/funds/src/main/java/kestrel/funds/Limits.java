@@ -51,6 +51,12 @@ public record Limits(
     /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
     static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;
 
+    /** For each request of a shard's backlog: two with labels, and an eighth as many quotes. All may wait in the shard's heap. */
+    private static final int BACKLOG_BYTES = 512;
+
+    /** With less, a shard that keeps up would be refused. */
+    private static final int LEAST_BACKLOG = 1 << 16;
+
     private static final int SETTLED_BALANCE_BYTES = 56;
 
     public Limits {
@@ -94,6 +100,7 @@ public record Limits(
         // Each order may yet open a balance by trading.
         double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
         long resting = (long) (room(heaps.matching()) / RESTING_ORDER_BYTES) / heaps.partitions();
+        double waiting = (heaps.matching() - room(heaps.matching())) / BACKLOG_BYTES / heaps.partitions();
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,
@@ -101,7 +108,7 @@ public record Limits(
                 sessions,
                 own.rememberedAnswers,
                 own.transferRecords,
-                shardBacklog,
+                (int) Math.min(shardBacklog, Math.max(LEAST_BACKLOG, waiting)),
                 waitingRequests,
                 waitNanos);
     }

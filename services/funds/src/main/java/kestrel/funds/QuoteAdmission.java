@@ -66,7 +66,7 @@ final class QuoteAdmission {
                 : accept(from, Quotes.outdate(request));
     }
 
-    /** Every shard keeps a row for it, and gets a request. */
+    /** Every shard keeps a row for it, and gets a request. One that ends a trip always has room, since a trip takes a trade. */
     private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
         int shards = state.listing().shards();
         FillLimits sums = quotes.values.sums;
@@ -74,9 +74,7 @@ final class QuoteAdmission {
                 !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
         if (isNew && (long) sums.size() * shards >= mostQuoters()) {
             return admission.deny(from, protect, Reason.AT_CAPACITY);
-        } else if (IntStream.range(0, shards)
-                .anyMatch(shard ->
-                        state.lanes.backlog(shard) >= 2L * capacity.limits().shardBacklog())) {
+        } else if (!sums.hasTripped(protect.account, pair.quote()) && !mayGoToEveryShard(from.throttle)) {
             return admission.deny(from, protect, Reason.OVERLOADED);
         }
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
@@ -85,10 +83,19 @@ final class QuoteAdmission {
         return accept(from, protect);
     }
 
+    /** A shard that is away must not stop the makers of the others, so past its backlog each key still gets a trickle. */
+    private boolean mayGoToEveryShard(Throttle key) {
+        long most = capacity.limits().shardBacklog();
+        long longest = IntStream.range(0, state.listing().shards())
+                .mapToLong(state.lanes::backlog)
+                .max()
+                .orElse(0);
+        return longest < 2 * most || (longest < 4 * most && key.admitsTrickle());
+    }
+
     private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
         int ladder = quotes.ladders.find(quote.account, quote.pair);
-        if (quotes.inFlight(pair.shard()) * BACKLOG_PER_QUOTE
-                >= capacity.limits().shardBacklog()) {
+        if (admission.isOverloaded(from.throttle, quotes.inFlight(pair.shard()), mostQuotes())) {
             return admission.deny(from, quote, Reason.OVERLOADED);
         } else if (ladder == NONE && !admission.hasRoomFor(from.throttle, quote)) {
             return admission.deny(from, quote, Reason.AT_CAPACITY);
@@ -120,13 +127,28 @@ final class QuoteAdmission {
         return pastBarrier ? accept(from, Quotes.fail(quote, cause)) : Verdict.WAIT_FOR_MONEY;
     }
 
+    /** A quote that has failed or is outdated keeps its levels for the record, so it needs a quote's room unless it pulls a ladder. */
+    private boolean isBallast(Throttle key, Request quote) {
+        return quote.isPull()
+                && quote.options.fields().hasBytes(OrderField.LADDER)
+                && admission.isOverloaded(key, state.lanes.backlog(state.pair(quote.pair).shard()), mostQuotes())
+                && reserveFor(quote) == NONE;
+    }
+
     private Verdict accept(Attachment from, Request request) {
+        if (isBallast(from.throttle, request)) {
+            return admission.deny(from, request, Reason.OVERLOADED);
+        }
         int known = quotes.quoters.size();
         Verdict accepted = admission.accept(from, request, NONE);
         if (quotes.quoters.size() > known && OrderShares.isCounted(known, mostQuoters())) {
             recorder.chargeQuoter(from.throttle.keyTag);
         }
         return accepted;
+    }
+
+    private int mostQuotes() {
+        return Math.ceilDiv(capacity.limits().shardBacklog(), BACKLOG_PER_QUOTE);
     }
 
     private int mostQuoters() {

@@ -1,6 +1,7 @@
 package kestrel.funds;
 
 import kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's rate limit in this partition and term. Orders, cancels and calls are counted apart, so that a flood of one
@@ -25,6 +26,8 @@ public final class Throttle {
     /** Work on this many rows counts as one more request. */
     private static final int ROWS_PER_REQUEST = 64;
 
+    private static final int TRICKLE_PER_SECOND = 20;
+
     /** The key's requests that {@link RequestQueues} holds. */
     int waitingRequests;
 
@@ -42,6 +45,7 @@ public final class Throttle {
 
     private long countedNanos;
     private int perSecond;
+    private @Nullable Throttle trickle;
 
     Throttle(long keyTag, Waiters clock) {
         this.keyTag = keyTag;
@@ -70,6 +74,15 @@ public final class Throttle {
         boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple;
         ahead[kind.ordinal()] += within ? 1 : 0;
         return within;
+    }
+
+    /** Counts a request for room that is nearly gone, which has a low rate whatever the key's limits. */
+    boolean admitsTrickle() {
+        if (trickle == null) {
+            trickle = new Throttle(keyTag, clock);
+            trickle.setRate(TRICKLE_PER_SECOND);
+        }
+        return trickle.admits(Kind.ORDER);
     }
 
     /** Whether rows that were charged have taken the key past its limit. */

@@ -31,6 +31,7 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.operate.SetFrozen;
 import org.jspecify.annotations.Nullable;
 
 /** Reads that span pages or partitions. */
@@ -173,11 +174,23 @@ final class Queries {
                     for (int partition = 1; partition < partitions(); partition++) {
                         all = all.thenCombine(venue(partition, decided.venueVersion()), (first, _) -> first);
                     }
+                    if (operation instanceof SetFrozen(long account, boolean frozen) && frozen) {
+                        all = all.thenCompose(venue -> afterOwnerHas(account, venue));
+                    }
                     return Calls.afterEffect(
                             operation instanceof ReverseTrade reversal
                                     ? all.thenCompose(venue -> afterBothHave(reversal, venue))
                                     : all);
                 });
+    }
+
+    /** An account that is moving belongs to a partition that is not listed yet, and that cancels nothing until it is. */
+    private CompletableFuture<Venue> afterOwnerHas(long account, Venue venue) {
+        int owner = venue.ownership().partitionOf(account);
+        if (owner >= venue.listing().partitions()) {
+            return venue(0, venue.version() + 1).thenCompose(next -> afterOwnerHas(account, next));
+        }
+        return owner == 0 ? CompletableFuture.completedFuture(venue) : venue(owner, venue.version()).thenApply(_ -> venue);
     }
 
     /** A partition answers no read of the two accounts until it has applied its part. */

@@ -33,6 +33,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -73,6 +74,22 @@ class GrowthTest {
 
         assertThat(market.longestGapNanos.get(2L)).isLessThan(40 * MILLI);
         market.requireService();
+    }
+
+    @Test
+    void aFreezeOfAnAccountThatIsMovingIsDoneOnlyOnceItsNewPartitionRuns() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        members.forEach(member -> member.stop(false, Duration.ofSeconds(3)));
+
+        CompletableFuture<Venue> moving = market.client.operate(new SetFrozen(1, true));
+        market.operate(new SetFrozen(2, true));
+        market.pass(1);
+        assertThat(moving).isNotDone();
+
+        market.within(6, moving::isDone);
+        assertThat(moving.join().listing().partitionOf(1)).isEqualTo(1);
     }
 
     @Test

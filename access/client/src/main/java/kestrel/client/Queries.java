@@ -190,7 +190,9 @@ final class Queries {
         if (owner >= venue.listing().partitions()) {
             return venue(0, venue.version() + 1).thenCompose(next -> afterOwnerHas(account, next));
         }
-        return owner == 0 ? CompletableFuture.completedFuture(venue) : venue(owner, venue.version()).thenApply(_ -> venue);
+        return owner == 0
+                ? CompletableFuture.completedFuture(venue)
+                : venue(owner, venue.version()).thenApply(_ -> venue);
     }
 
     /** A partition answers no read of the two accounts until it has applied its part. */

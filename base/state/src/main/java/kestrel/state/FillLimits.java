@@ -1,7 +1,8 @@
 package kestrel.state;
 
-import kestrel.protocol.Rulebook;
 import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.Rulebook;
 
 /**
  * Limits on how much may fill within a sliding window, each of an account and a scope, such as a pair. A limit that is reached
@@ -113,7 +114,9 @@ public final class FillLimits {
         long last = limits.get(limit, NEXT) - 1;
         long micros = Math.max(fillMicros, get(limit, last - MAX_OVERTAKING_FILLS, MICROS));
         long windowStart = Math.max(micros, get(limit, last, MICROS)) - window;
-        for (long oldest = limits.get(limit, OLDEST); oldest <= last && get(limit, oldest, MICROS) <= windowStart; oldest++) {
+        for (long oldest = limits.get(limit, OLDEST);
+                oldest <= last && get(limit, oldest, MICROS) <= windowStart;
+                oldest++) {
             limits.add(limit, SUM, -get(limit, oldest, AMOUNT));
             keepOneMore(limit);
         }
@@ -199,8 +202,7 @@ public final class FillLimits {
     }
 
     private void forgetUpTo(int limit, long micros) {
-        for (int fill;
-                (fill = fills.find(limit, first(limit))) != NONE && fills.get(fill, MICROS) <= micros; ) {
+        for (int fill; (fill = fills.find(limit, first(limit))) != NONE && fills.get(fill, MICROS) <= micros; ) {
             if (kept.get(limit) > 0) {
                 kept.add(limit, -1);
             } else {

@@ -118,6 +118,11 @@ public final class Rules {
         return reach(Rulebook.V0_6_0);
     }
 
+    /** Funds notes each ladder that has had a protect since its last quote. */
+    public boolean noteProtectedLadders() {
+        return reach(Rulebook.V0_6_0);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -26,7 +26,8 @@ class FillLimitsTest {
         long bytes = 0;
         for (long now = 10_000; now < 10_000_000; now += 100L * random.nextInt(4)) {
             boolean inOrder = now < 20_000;
-            Fill fill = new Fill(random.nextInt(3), now - (inOrder ? 0 : 100L * random.nextInt(40)), random.nextInt(1, 9));
+            Fill fill =
+                    new Fill(random.nextInt(3), now - (inOrder ? 0 : 100L * random.nextInt(40)), random.nextInt(1, 9));
             all.add(fill);
             boolean tripped = inOrder
                     ? limits.count(fill.account, 0, fill.amount, fill.micros)

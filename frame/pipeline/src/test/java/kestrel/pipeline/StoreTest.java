@@ -4,15 +4,15 @@ import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.List;
-import kestrel.log.Segments;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
+import kestrel.log.Segments;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;

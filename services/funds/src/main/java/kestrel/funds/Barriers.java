@@ -1,10 +1,10 @@
 package kestrel.funds;
 
 import java.util.Arrays;
-import kestrel.protocol.Stamp;
 import java.util.BitSet;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Int2ObjectHashMap;

@@ -153,7 +153,8 @@ final class Feedback {
         Pair pair = state.pair(effect.subject());
         long micros = terms.i64();
         if (state.quotes.values.watches(effect.account(), pair.quote(), pair.shard())
-                && recorder.countValue(effect.account(), pair.quote(), pair.cost(price, lots), micros, heardMicros(micros))) {
+                && recorder.countValue(
+                        effect.account(), pair.quote(), pair.cost(price, lots), micros, heardMicros(micros))) {
             recorder.send(ValueLimit.trip(effect.account(), pair.quote()));
         }
     }

@@ -103,8 +103,10 @@ final class QuoteAdmission {
             return failPastBarrier(from, quote, Reason.TOO_MANY_ORDERS, pastBarrier);
         }
         Ladder asked = Ladder.of(quote);
-        long forBids = Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
-        long forAsks = Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
+        long forBids =
+                Math.max(0, asked.need(pair, Side.BUY) - quotes.expectedLock(ladder, quote.account, pair, Side.BUY));
+        long forAsks =
+                Math.max(0, asked.need(pair, Side.SELL) - quotes.expectedLock(ladder, quote.account, pair, Side.SELL));
         if (!canLock(quote, pair, Side.BUY, forBids) || !canLock(quote, pair, Side.SELL, forAsks)) {
             return state.awaitsReversal(quote.account, quote.account)
                     ? admission.deny(from, quote, Reason.RESULTS_PENDING)
@@ -131,7 +133,8 @@ final class QuoteAdmission {
     private boolean isBallast(Throttle key, Request quote) {
         return quote.isPull()
                 && quote.options.fields().hasBytes(OrderField.LADDER)
-                && admission.isOverloaded(key, state.lanes.backlog(state.pair(quote.pair).shard()), mostQuotes())
+                && admission.isOverloaded(
+                        key, state.lanes.backlog(state.pair(quote.pair).shard()), mostQuotes())
                 && reserveFor(quote) == NONE;
     }
 

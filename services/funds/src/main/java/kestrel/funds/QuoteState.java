@@ -2,7 +2,6 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
-import java.util.List;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Quoters;
 import kestrel.funds.tables.Receipt;
@@ -15,6 +14,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.UnlistedPair;
@@ -40,6 +40,8 @@ final class QuoteState {
     private final FundsState state;
     /** The quotes with levels that each shard has yet to answer. */
     private final LongArray inFlight;
+    /** By ladder, whether a protect has followed its last quote. */
+    private final LongArray protectedSince;
 
     private final Request standIn = new Request();
 
@@ -49,6 +51,15 @@ final class QuoteState {
         ladders = new Ladders(memory);
         inFlight = memory.newArray();
         values = new ValueLimits(memory, state.lanes);
+        protectedSince = memory.addedIn(Rulebook.V0_6_0).newArray();
+    }
+
+    /** What the next quote can count on. A protect on its way may be ending a trip that funds has yet to hear of, which left nothing locked. */
+    long expectedLock(int ladder, long account, Pair pair, Side side) {
+        boolean mayHaveTripped = protectedSince.get(ladder) != 0
+                && (quoters.awaitsProtect(quoters.find(account, pair.id()))
+                        || values.awaitsSetting(account, pair.quote(), pair.shard()));
+        return mayHaveTripped ? 0 : ladders.expectedLock(ladder, side);
     }
 
     long inFlight(int shard) {
@@ -84,6 +95,7 @@ final class QuoteState {
         if (request.action == Action.PROTECT) {
             if (request.get(OrderField.BY_VALUE) == 0) {
                 quoters.startProtect(quoters.open(request.account, request.pair));
+                onProtected(request.account, request.pair);
             }
         } else if (Quotes.verdict(request) != Outcome.TOO_LATE) {
             quoters.setLastNumber(quoters.open(request.account, request.pair), Quotes.number(request));
@@ -97,10 +109,25 @@ final class QuoteState {
 
     void onSent(ValueLimit limit) {
         values.onSent(limit, state.listing().shards());
-        for (Pair pair : limit.trips() ? state.listing().pairs() : List.<Pair>of()) {
-            if (pair.quote() == limit.asset()) {
+        for (Pair pair : state.listing().pairs()) {
+            if (pair.quote() == limit.asset() && limit.trips()) {
                 onPulling(limit.account(), pair.id());
+            } else if (pair.quote() == limit.asset()) {
+                onProtected(limit.account(), pair.id());
             }
+        }
+    }
+
+    private void onProtected(long account, int pair) {
+        int ladder = ladders.find(account, pair);
+        if (ladder != NONE && state.rules.noteProtectedLadders()) {
+            protectedSince.set(ladder, 1);
+        }
+    }
+
+    private void forgetProtect(int ladder) {
+        if (protectedSince.get(ladder) != 0) {
+            protectedSince.set(ladder, 0);
         }
     }
 
@@ -154,6 +181,7 @@ final class QuoteState {
     void onEnded(int standIn) {
         int ladder = ladderOf(standIn);
         inFlight.add(state.pairOf(standIn).shard(), -ladders.quotesInFlight(ladder));
+        forgetProtect(ladder);
         ladders.remove(ladder);
     }
 
@@ -174,6 +202,7 @@ final class QuoteState {
             state.orders.renew(standIn(quote.account, quote.pair), state.keyNumberOf(quote));
         }
         addInFlight(ladder, pair, 1);
+        forgetProtect(ladder);
         Ladder asked = Ladder.of(quote);
         for (Side side : SIDES) {
             long locked = Quotes.locked(quote, side);

@@ -405,7 +405,8 @@ public final class Recorder {
                 .varint(account)
                 .varint(asset)
                 .varint(units)
-                .varint(micros).varint(heardMicros);
+                .varint(micros)
+                .varint(heardMicros);
         return state.quotes.values.sums.countInAnyOrder(account, asset, units, micros, heardMicros);
     }
 

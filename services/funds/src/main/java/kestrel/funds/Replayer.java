@@ -199,7 +199,8 @@ final class Replayer {
                 state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
             case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
             case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
-            case VALUE_COUNTED_IN_ANY_ORDER -> state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());
+            case VALUE_COUNTED_IN_ANY_ORDER ->
+                state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());
             case FEE_COLLECTED -> state.collectFee(count(), count(), number());
             case RELEASED -> state.release(count(), number());
             case ENDED -> {

@@ -25,7 +25,8 @@ class QuoteBacklogTest extends Story {
     void theKeyThatHasFilledTheBacklogOfQuotesIsRefusedFirst() {
         assertThat(acceptedOf(100, id -> bid(id, 1))).isEqualTo(10);
 
-        long quote = other.send(new Request().quote(BOB, 1, BTC_USD, Ladder.builder().ask(9, 1).build()));
+        long quote = other.send(
+                new Request().quote(BOB, 1, BTC_USD, Ladder.builder().ask(9, 1).build()));
         venue.run();
         assertThat(other.answer(quote)).startsWith("locked");
     }
@@ -68,10 +69,13 @@ class QuoteBacklogTest extends Story {
                 .mapToObj(id -> client.send(request.apply(id)))
                 .toList();
         venue.turn(0);
-        return numbers.stream().filter(number -> !client.answer(number).equals("overloaded")).count();
+        return numbers.stream()
+                .filter(number -> !client.answer(number).equals("overloaded"))
+                .count();
     }
 
     private static Request bid(long id, long lots) {
-        return new Request().quote(ANN, id, BTC_USD, Ladder.builder().bid(1, lots).build());
+        return new Request()
+                .quote(ANN, id, BTC_USD, Ladder.builder().bid(1, lots).build());
     }
 }

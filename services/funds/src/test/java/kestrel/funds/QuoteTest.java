@@ -21,8 +21,8 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.Fate;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QuoteTest extends Story {
     QuoteTest() {
@@ -307,6 +307,20 @@ class QuoteTest extends Story {
         venue.run();
 
         assertThat(openIds()).hasSize(trips ? 0 : 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aQuoteStandsBehindAProtectThatEndsATripOfWhichFundsHasYetToHear(boolean byValue) {
+        answers(byValue ? limitByValue(1, 30) : protect(1), bid(2, 10, 20));
+
+        assertThat(answers(
+                        sell(3, BTC_USD, 10, 3),
+                        byValue ? limitByValue(4, 30) : protect(4),
+                        bid(5, 10, 20),
+                        bid(6, 10, 20)))
+                .endsWith("locked 200", "locked 0");
+        assertThat(openIds()).hasSize(1);
     }
 
     private void quoteTwoShardsUnderALimitOf(long units) {

@@ -6,20 +6,20 @@ import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Protection;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
-import kestrel.protocol.Ladder;
-import kestrel.protocol.PairState;
-import kestrel.protocol.Protection;
-import kestrel.protocol.Request;
-import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.Test;
@@ -83,7 +83,8 @@ class VenueLagTest extends Story {
     }
 
     private static Request bid(long id, long lots) {
-        return new Request().quote(ANN, id, BTC_USD, Ladder.builder().bid(1, lots).build());
+        return new Request()
+                .quote(ANN, id, BTC_USD, Ladder.builder().bid(1, lots).build());
     }
 
     private List<String> order(long id, int pair) {

@@ -8,8 +8,8 @@ import kestrel.protocol.Request;
 import kestrel.protocol.market.Indication;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
-import kestrel.state.Rules;
 import kestrel.state.PairRegistry;
+import kestrel.state.Rules;
 
 /**
  * Begins, suspends and ends auctions. It acts only ahead of a request or a {@link Prompt} for the pair, so funds always has

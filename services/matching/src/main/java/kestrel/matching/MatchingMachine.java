@@ -96,7 +96,8 @@ public final class MatchingMachine implements DerivedMachine {
         expiries = new Expiries(pairs, books, extras, matcher, budget);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, matcher.forSettlement);
-        auctions = new Auctions(added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
+        auctions =
+                new Auctions(added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
         prefetch = new Prefetch(books, extras);
     }
 

@@ -39,6 +39,10 @@ public final class Quoters {
         return rows.get(quoter, TRIPPED) != 0;
     }
 
+    public boolean awaitsProtect(int quoter) {
+        return rows.get(quoter, PROTECTS_IN_FLIGHT) != 0;
+    }
+
     public void startProtect(int quoter) {
         rows.add(quoter, PROTECTS_IN_FLIGHT, 1);
         rows.set(quoter, TRIPPED, 0);

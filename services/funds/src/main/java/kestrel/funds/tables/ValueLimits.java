@@ -45,7 +45,11 @@ public final class ValueLimits {
 
     /** Whether what the shard reports now can trip the limit. What it did before it heard of the last setting cannot. */
     public boolean watches(long account, int asset, int shard) {
-        return sums.isCounting(account, asset) && inFlight.find(account, key(asset, shard)) == NONE;
+        return sums.isCounting(account, asset) && !awaitsSetting(account, asset, shard);
+    }
+
+    public boolean awaitsSetting(long account, int asset, int shard) {
+        return inFlight.find(account, key(asset, shard)) != NONE;
     }
 
     private static long key(int asset, int shard) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import kestrel.audit.Overtaken;
+import kestrel.audit.Unreadable;
 import kestrel.cli.host.ArchiveCommand;
 import kestrel.cli.host.BackupCommands;
 import kestrel.cli.host.CertifyCommand;
@@ -230,6 +231,7 @@ public final class Main {
                 || e instanceof ClientException
                 || e instanceof ConfigurationException
                 || e instanceof Overtaken
+                || e instanceof Unreadable
                 || e instanceof ForeignDataException
                 || e instanceof UnknownFormatException
                 || e instanceof UncheckedIOException;

@@ -1,12 +1,16 @@
 package kestrel.cli.read;
 
+import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import kestrel.audit.Audit;
 import kestrel.audit.AuditReport;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.PeriodOptions;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.Progress;
+import kestrel.operations.ArchivedBackups;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +45,8 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         long reviewed = reviewedBefore == null ? 0 : PeriodOptions.stamp("--reviewed-before", reviewedBefore);
-        AuditReport report = audit(dir.open().spec(), reviewed);
+        ClusterFolder folder = dir.open();
+        AuditReport report = withBackups(audit(folder.spec(), reviewed), folder);
         if (json) {
             System.out.println(json(report));
         } else {
@@ -65,6 +70,16 @@ public final class AuditCommand implements Callable<Integer> {
             return Audit.run(spec, reviewedBefore);
         } catch (CommandException e) {
             return AuditReport.ofNothing(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Only once the rest has passed, which shows that the archive does not hang. */
+    private static AuditReport withBackups(AuditReport report, ClusterFolder folder) {
+        try {
+            return report.passed() ? report.withViolations(ArchivedBackups.damaged(folder)) : report;
+        } catch (UncheckedIOException e) {
+            Progress.say("the backups are not checked, since this host cannot read them: " + e.getMessage());
+            return report;
         }
     }
 

@@ -76,7 +76,7 @@ public final class Checkpoints {
         dueAt = nowNanos + LOOK_NANOS;
         for (Source source : host.sources()) {
             String service = source.store().service();
-            Snapshots.Kept kept = source.isLive() && ServiceNames.isShard(service) && !source.isRetired()
+            Snapshots.Kept kept = source.isLive() && isLane(service) && !source.isRetired()
                     ? source.store().newestSnapshot()
                     : null;
             if (kept != null && host.source(service) != null) {
@@ -88,6 +88,11 @@ public final class Checkpoints {
                 }
             }
         }
+    }
+
+    /** The transfer lane's serve only to rebuild it, where there is no backup and the archive lacks the log's start. */
+    private static boolean isLane(String service) {
+        return ServiceNames.isShard(service) || service.equals(ServiceNames.TRANSFERS);
     }
 
     private boolean isDue(@Nullable Taken last, Taken now, Snapshots.Kept state) {
@@ -161,7 +166,7 @@ public final class Checkpoints {
         }
         for (String service : folder.disk().list(folder.path())) {
             Folder any = folder.in(service);
-            for (long micros : ServiceNames.isShard(service) ? any.numbers(SUFFIX) : List.<Long>of()) {
+            for (long micros : isLane(service) ? any.numbers(SUFFIX) : List.<Long>of()) {
                 if (micros < oldestMicros
                         || (any.equals(shard) && mostBytes > 0 && isBeyondSize(read(shard, micros), now))) {
                     any.disk().discard(any.numbered(micros, SUFFIX));

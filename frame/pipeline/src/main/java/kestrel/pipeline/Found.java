@@ -73,7 +73,9 @@ final class Found {
     /** Null if there is no snapshot and the log has been trimmed. This may block. */
     @Nullable
     LogEnd logAfter(Cursor loaded) {
+        // A lane that has had no request has snapshots at its start too.
         if (loaded.position() == 0
+                && snapshots.kept().stream().noneMatch(kept -> kept.header().output().equals(loaded))
                 && !segments.starts().isEmpty()
                 && segments.starts().first() > 0) {
             return null;

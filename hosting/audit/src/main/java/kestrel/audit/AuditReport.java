@@ -1,6 +1,7 @@
 package kestrel.audit;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The result of an audit, and how much it covered.
@@ -38,6 +39,11 @@ public record AuditReport(
     /** Of an audit that could not finish. */
     public static AuditReport ofNothing(String why) {
         return new AuditReport(0, List.of(), List.of("the cluster, since " + why), 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    }
+
+    public AuditReport withViolations(List<String> more) {
+        return new AuditReport(violationCount + more.size(), Stream.concat(violations.stream(), more.stream()).toList(), unchecked, doubtful,
+                reviewed, copies, snapshots, replayedBytes, trades, transfers, balances, openOrders);
     }
 
     public Result result() {

@@ -3,7 +3,7 @@ package kestrel.audit;
 import java.util.List;
 
 /** Entries could not be read. Only their copies can say whether that is damage, or an archive that is away. */
-final class Unreadable extends RuntimeException {
+public final class Unreadable extends RuntimeException {
     final transient List<Survey.Copy> copies;
 
     Unreadable(String message, List<Survey.Copy> copies) {

@@ -96,6 +96,10 @@ final class ArchiveOwner {
     }
 
     private List<String> marks() {
+        return marksIn(archive);
+    }
+
+    static List<String> marksIn(Disk archive) {
         archive.forgetListing(FOLDER);
         return archive.list(FOLDER).stream()
                 .filter(mark -> mark.startsWith(PREFIX))

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.platform.Disk;
@@ -19,6 +19,7 @@ import kestrel.runtime.FolderDisk;
 public final class InheritanceFile {
     static final String NAME = "inherited";
     static final String LEFT_OUT = "left_out";
+    private static final String OWNER = "owner";
 
     private final ClusterFolder cluster;
     private final Path file;
@@ -37,16 +38,12 @@ public final class InheritanceFile {
         StringBuilder toml = new StringBuilder("version = %d\nhistory = %d\n"
                 .formatted(TomlFile.VERSION, cluster.file().history()));
         for (InheritedFiles.Source archive : heir.inherited.archives) {
-            toml.append(
-                    archive.disk() instanceof BucketDisk bucket
-                            ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
-                            : "\n[[folder]]\npath = "
-                                    + quoted(Path.of(archive.name())
-                                            .toAbsolutePath()
-                                            .normalize()
-                                            .toString()) + "\n");
-            if (!archive.leftOut().isEmpty()) {
-                toml.append(LEFT_OUT + " = " + quoted(String.join(" ", archive.leftOut())) + "\n");
+            toml.append(archive.disk() instanceof BucketDisk bucket
+                    ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
+                    : "\n[[folder]]\npath = " + quoted(Path.of(archive.name()).toAbsolutePath().normalize().toString()) + "\n");
+            toml.append(line(LEFT_OUT, archive.leftOut()));
+            if (archive.disk().canChangeFiles()) {
+                toml.append(line(OWNER, ArchiveOwner.marksIn(archive.disk())));
             }
         }
         toml.append("\n[limits]\n");
@@ -68,34 +65,36 @@ public final class InheritanceFile {
         List<InheritedFiles.Source> archives = new ArrayList<>();
         Path storage = HistoryFolders.storageOf(cluster.archiveDir());
         for (TomlFile folder : toml.has("folder") ? toml.tables("folder") : List.<TomlFile>of()) {
-            Path noted = Path.of(folder.only("path", LEFT_OUT).text("path"));
-            // The old storage may be this venue's now.
-            Stream.of(noted, HistoryFolders.of(storage, HistoryFolders.historyOf(noted)))
-                    .filter(path -> !path.equals(cluster.archiveDir()))
-                    .distinct()
-                    .forEach(path -> archives.add(source(path.toString(), FolderDisk.readOnlyCopies(path), folder)));
+            Path noted = Path.of(folder.only("path", LEFT_OUT, OWNER).text("path"));
+            if (!noted.equals(cluster.archiveDir())) {
+                archives.add(source(noted.toString(), FolderDisk.readOnlyCopies(noted), folder, List.of()));
+            }
+            // The old storage may be this venue's now. So may the other old site's, which has other entries.
+            Path guessed = HistoryFolders.of(storage, HistoryFolders.historyOf(noted));
+            if (!guessed.equals(cluster.archiveDir()) && !guessed.equals(noted)) {
+                archives.add(source(guessed.toString(), FolderDisk.readOnlyCopies(guessed), folder, words(folder, OWNER)));
+            }
         }
         for (TomlFile bucket : toml.has("bucket") ? toml.tables("bucket") : List.<TomlFile>of()) {
             BucketSpec spec = ArchivePlace.read(bucket);
-            archives.add(source(
-                    spec.toString(),
-                    new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))),
-                    bucket));
+            archives.add(source(spec.toString(), new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))), bucket, List.of()));
         }
         Map<String, Long> limits = new LinkedHashMap<>();
         TomlFile listed = toml.table("limits");
         listed.keys().forEach(folder -> limits.put(folder, listed.number(folder)));
-        return new HeirDisk(
-                own,
-                cluster.file(),
-                new InheritedFiles(archives, limits, cluster.file().id()));
+        return new HeirDisk(own, cluster.file(), new InheritedFiles(archives, limits, cluster.file().id()));
     }
 
-    private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml) {
-        return new InheritedFiles.Source(
-                name,
-                disk,
-                toml.has(LEFT_OUT) ? Set.copyOf(List.of(toml.text(LEFT_OUT).split(" "))) : Set.of());
+    private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml, List<String> owners) {
+        return new InheritedFiles.Source(name, disk, Set.copyOf(words(toml, LEFT_OUT)), owners);
+    }
+
+    private static List<String> words(TomlFile toml, String key) {
+        return toml.has(key) ? List.of(toml.text(key).split(" ")) : List.of();
+    }
+
+    private static String line(String key, Collection<String> words) {
+        return words.isEmpty() ? "" : key + " = " + quoted(String.join(" ", words)) + "\n";
     }
 
     private static String quoted(String text) {

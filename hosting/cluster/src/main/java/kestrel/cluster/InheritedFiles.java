@@ -44,8 +44,14 @@ public final class InheritedFiles {
      *
      * @param name a folder's path, or a bucket's name
      * @param leftOut its folders that may be of another history
+     * @param owners the marks by which it is known, where its place is only a guess
      */
-    public record Source(String name, Disk disk, Set<String> leftOut) {}
+    public record Source(String name, Disk disk, Set<String> leftOut, List<String> owners) {
+        private boolean offers(String folder) {
+            return !leftOut.contains(folder)
+                    && (owners.isEmpty() || orElse(() -> ArchiveOwner.marksIn(disk).equals(owners), false));
+        }
+    }
 
     private record Listed(NavigableSet<String> names, SegmentCopies log, long atNanos) {}
 
@@ -82,8 +88,7 @@ public final class InheritedFiles {
                     .collect(Collectors.toCollection(TreeSet::new));
             List<Segments> logs = disks(folder)
                     .flatMap(archive -> orElse(
-                            () -> Stream.of(new Segments(new Folder(archive, folder, clusterId))),
-                            Stream.<Segments>empty()))
+                            () -> Stream.of(new Segments(new Folder(archive, folder, clusterId))), Stream.<Segments>empty()))
                     .toList();
             listed = new Listed(names, new SegmentCopies(logs), System.nanoTime());
             listings.put(folder, listed);
@@ -92,9 +97,7 @@ public final class InheritedFiles {
     }
 
     private Stream<Disk> disks(String folder) {
-        return archives.stream()
-                .filter(archive -> !archive.leftOut.contains(folder))
-                .map(Source::disk);
+        return archives.stream().filter(archive -> archive.offers(folder)).map(Source::disk);
     }
 
     /** The archive that has the most of a file, since a host that was lost before the others has only its start. */
@@ -104,8 +107,7 @@ public final class InheritedFiles {
 
     private Stream<Disk> holders(String folder, String name) {
         return disks(folder)
-                .filter(archive ->
-                        names(folder).contains(name) && orElse(() -> archive.exists(folder + "/" + name), false));
+                .filter(archive -> names(folder).contains(name) && orElse(() -> archive.exists(folder + "/" + name), false));
     }
 
     DiskFile open(String folder, String name) {

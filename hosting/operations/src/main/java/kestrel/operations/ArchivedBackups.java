@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,6 +41,8 @@ import kestrel.runtime.FolderDisk;
 public final class ArchivedBackups {
     /** Not the folder that they are stored in, or one whose upload was cut short would look finished on its host. */
     private static final String UPLOADS = "uploads";
+
+    private static final String BAD_MANIFEST = "its manifest is damaged";
 
     private ArchivedBackups() {}
 
@@ -114,7 +117,7 @@ public final class ArchivedBackups {
         Map.Entry<String, Disk> archive = ArchivePlace.named(named, History.UNKNOWN);
         BackupShelf shelf = new BackupShelf(archive.getValue());
         List<Item> finished = shelf.finished();
-        shelf.unreadable(finished).forEach(path -> Progress.say("passing over " + path + ": its manifest is damaged"));
+        shelf.unreadable(finished).forEach(path -> Progress.say("passing over " + path + ": " + BAD_MANIFEST));
         List<Item> early = finished.stream()
                 .filter(item -> item.manifest().stamp() < beforeStamp)
                 .toList();
@@ -141,6 +144,25 @@ public final class ArchivedBackups {
             }
         }
         throw new CommandException("every backup in " + named + " that could be used is damaged");
+    }
+
+    /** A sentence for each of the latest backups that is damaged, in the archive as this host sees it. */
+    public static List<String> damaged(ClusterFolder cluster) {
+        ArchivePlace own = new ArchivePlace(cluster);
+        Path place = own.bucket().isPresent() ? own.file() : cluster.archiveDir();
+        BackupShelf shelf = new BackupShelf(own.bucket().<Disk>map(own::disk).orElseGet(() -> FolderDisk.readOnlyCopies(place)));
+        List<Item> finished = shelf.finished();
+        List<Item> latest = finished.stream().limit(BackupPins.KEPT).toList();
+        Map<String, String> damage = new TreeMap<>();
+        shelf.unreadable(finished).stream()
+                .filter(path -> latest.size() < BackupPins.KEPT || path.compareTo(latest.getLast().path()) > 0)
+                .forEach(path -> damage.put(path, BAD_MANIFEST));
+        latest.forEach(item -> inFolder(place, shelf, item, BackupCheck::damage).ifPresent(why -> damage.put(item.path(), why)));
+        // One that is dropped meanwhile loses its manifest first.
+        return damage.entrySet().stream()
+                .filter(found -> shelf.hasManifest(found.getKey()))
+                .map(found -> "the archive's " + found.getKey() + " cannot be restored, so take two new backups: " + found.getValue())
+                .toList();
     }
 
     /** @param place the archive's folder, or the file that names its bucket */

@@ -59,7 +59,7 @@ final class EarlierRecord {
             try {
                 Set<String> leftOut = foreignFolders(name, archive);
                 if (!leftOut.containsAll(logs().keySet())) {
-                    archives.add(new InheritedFiles.Source(name, archive, leftOut));
+                    archives.add(new InheritedFiles.Source(name, archive, leftOut, List.of()));
                 }
             } catch (UncheckedIOException e) {
                 Progress.say("what came before the backup cannot be taken from " + name + ": " + e.getMessage());

@@ -153,7 +153,8 @@ public final class ShardRebuild {
             if (!patience.waitMore(reached)) {
                 throw new CommandException(
                         wiring.service(behind.getFirst()) + " gets no further than " + time
-                                + "; see kestrel status for a twin that is down or an archive that is damaged, and run this again");
+                                + "; see kestrel status for a twin that is down or an archive that is damaged. If its twins have lost only"
+ + " their snapshots, move its log out of their data folders. Then run this again");
             }
         }
     }

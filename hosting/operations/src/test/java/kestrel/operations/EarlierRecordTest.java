@@ -115,6 +115,19 @@ class EarlierRecordTest {
         assertThat(heirsArchive().damagedFiles()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"site-1-west", "site-0-east"})
+    void theNewVenuesStorageStandsForTheOldArchiveOnlyIfItIsThatSites(String owner) throws IOException {
+        write("a", LEDGER, 120, TAG);
+        new FolderDisk(files).create("a/owner/site-1-west").close();
+        record("a").handTo(heir(), 0);
+
+        Files.move(files.resolve("a/ledger"), files.resolve("heir/archive/ledger"));
+        new FolderDisk(files).create("heir/archive/owner/" + owner).close();
+
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isEqualTo(owner.endsWith("west"));
+    }
+
     @Test
     void copyingAShardsCheckpointsDoesNotPassForCopyingItsLog() {
         write("a", SHARD, 120, TAG);
@@ -152,7 +165,9 @@ class EarlierRecordTest {
     }
 
     private ClusterFolder heir() {
-        return ClusterFolder.open(files.resolve("heir"));
+        ClusterFolder heir = ClusterFolder.open(files.resolve("heir"));
+        heir.setHistory(HISTORY + 1);
+        return heir;
     }
 
     private HeirDisk heirsArchive() {

@@ -208,6 +208,25 @@ class BackupTest {
     }
 
     @Test
+    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() {
+        try (TestCluster cluster = new TestCluster(
+                files.resolve("old"),
+                "--set=segment_bytes=4096",
+                "--set=cache_bytes=4096",
+                "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            while (cluster.firstLedgerFile("settlement-0") == 0 || cluster.firstLedgerFile("settlement-1") == 0) {
+                cluster.trade(500);
+            }
+            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("ledger"));
+
+            assertThat(cluster.run("backup", to("saved")).err())
+                    .contains("cannot be read")
+                    .doesNotContain("\tat ");
+        }
+    }
+
+    @Test
     void aForcedRecoveryTakesMembersThatKeptOnlyTheirSnapshotsForLost() {
         List<String> lost = List.of("funds-0", "funds-1");
         try (TestCluster cluster =

@@ -3,6 +3,8 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +13,7 @@ import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,12 +30,8 @@ class LostShardTest {
                 "--set=snapshot_interval_ms=300",
                 "--set=replace_twin_ms=3600000")) {
             cluster.upAndFund();
-            while (Stream.of("funds-0", "funds-1", "funds-2")
-                    .anyMatch(member -> cluster.logOf(member, "funds-0").start() == 0)) {
-                cluster.trade(500);
-            }
-            cluster.handle.processes().kill(TWINS);
-            TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin)));
+            tradeUntilTrimmed(cluster);
+            loseTwins(cluster);
             cluster.handle.processes().start(List.of("matching-0"));
             TestCluster.await(() -> cluster.run("status").out().contains("shard-0 stays down"));
 
@@ -56,5 +55,75 @@ class LostShardTest {
                 assertThatThrownBy(() -> client.fills(1, 10)).hasMessageContaining("a shard or settlement");
             }
         }
+    }
+
+    @Test
+    void everyLaneIsRebuiltWithNoBackupThoughTheArchiveLacksTheLogsStart(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(
+                dir,
+                "--set=funds_segment_bytes=4096",
+                "--set=snapshot_interval_ms=300",
+                "--set=backup_interval_ms=0",
+                "--set=archive_funds_days=0")) {
+            cluster.upAndFund();
+            tradeUntilTrimmed(cluster);
+            cluster.succeed("down");
+            Path file = dir.resolve("cluster.toml");
+            Files.writeString(file, Files.readString(file).replace("archive_funds_days = 0", ""));
+            cluster.succeed("up");
+            awaitCheckpoints(cluster);
+            loseTwins(cluster);
+            cluster.handle.processes().start(TWINS);
+
+            cluster.succeed("shard rebuild");
+            cluster.trade(100);
+            cluster.succeed("trades");
+        }
+    }
+
+    @Test
+    void twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(
+                dir,
+                "--set=segment_bytes=4096",
+                "--set=resume_grace_ms=1000",
+                "--set=snapshot_interval_ms=300",
+                "--set=backup_interval_ms=0")) {
+            cluster.upAndFund();
+            awaitCheckpoints(cluster);
+            while (TWINS.stream().anyMatch(twin -> Files.exists(
+                    cluster.folder.dataDir(twin).resolve("log/shard-0/" + "0".repeat(20) + ".segment")))) {
+                cluster.trade(500);
+            }
+            String orders = cluster.succeed("orders");
+            cluster.handle.processes().stop(TWINS);
+            TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin).resolve("snapshots/shard-0")));
+            cluster.handle.processes().start(TWINS);
+
+            cluster.succeed("shard rebuild", "0");
+
+            assertThat(cluster.succeed("orders")).isEqualTo(orders);
+            cluster.trade(100);
+            cluster.succeed("audit");
+        }
+    }
+
+    private static void awaitCheckpoints(TestCluster cluster) {
+            TestCluster.await(() -> Stream.of("shard-0", "shard-1", "transfers")
+                    .allMatch(lane ->
+                            FolderDisk.readOnly(cluster.folder.archiveDir()).list("checkpoints/" + lane).stream()
+                                    .anyMatch(name -> name.endsWith(".snapshot"))));
+    }
+
+    private static void tradeUntilTrimmed(TestCluster cluster) {
+        while (Stream.of("funds-0", "funds-1", "funds-2")
+                .anyMatch(member -> cluster.logOf(member, "funds-0").start() == 0)) {
+            cluster.trade(500);
+        }
+    }
+
+    private static void loseTwins(TestCluster cluster) {
+        cluster.handle.processes().kill(TWINS);
+        TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin)));
     }
 }

@@ -50,7 +50,7 @@ public final class HistoryCommand implements Runnable {
     @Override
     public void run() {
         try (History history = Clients.history(dir.open())) {
-            History.Moment now = history.now();
+            History.Moment now = history.wholeBefore(Long.MAX_VALUE);
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
             OrderHistory found = OrderHistory.find(now, account, order, pair, period::limit);
             boolean isNarrowed = period.isGiven() && !found.isEmpty();

@@ -28,7 +28,7 @@ public final class LedgerCommand implements Runnable {
     @Override
     public void run() {
         Search wanted = period.limit(Search.of(Search.Topic.ACCOUNT, 0, 0));
-        try (Ledger ledger = new Ledger(dir.open().spec());
+        try (Ledger ledger = new Ledger(dir.open().spec(), wanted.toStamp());
                 CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
             Columns columns = new Columns(ledger.listing(), out);
             ledger.forEachRecord((stamp, kind, record) -> {

@@ -45,7 +45,7 @@ public final class StatementCommand implements Runnable {
         }
         Search search = period.limit(Search.of(Search.Topic.ACCOUNT, account, 0));
         try (History history = Clients.history(dir.open())) {
-            History.Moment now = history.now();
+            History.Moment now = history.wholeBefore(search.toStamp());
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
                 Statement statement = new Statement(now.listing(), out);
                 // A search of its own, since a long uncross from before the period can be booked after its first

@@ -29,7 +29,7 @@ public final class TradesCommand implements Runnable {
     public void run() {
         Search search = period.limit(Search.feedOf(Accounts.all()));
         try (History history = new History(dir.open().spec())) {
-            History.Moment now = history.now();
+            History.Moment now = history.wholeBefore(search.toStamp());
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("trades", 0))) {
                 Columns columns = new Columns(now.listing(), out);
                 now.readLedger(

@@ -63,6 +63,12 @@ public final class History implements AutoCloseable {
         return new Moment(new Wiring(spec, loop.call(() -> Objects.requireNonNull(inspector.venue()))), stamp);
     }
 
+    /** The same, once the shards have made every trade that bears a time before a stamp, which may be {@link Long#MAX_VALUE}. */
+    public Moment wholeBefore(long toStamp) {
+        Uncrosses.await(loop, inspector, toStamp);
+        return now();
+    }
+
     /** A page of what the ledger holds already, with no wait for funds or for settlement to catch up. */
     public Page settledPage(Search search) {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));

@@ -24,8 +24,14 @@ public final class Ledger implements AutoCloseable {
 
     /** Throws {@link CommandException} if the cluster cannot be reached. */
     public Ledger(ClusterSpec spec) {
+        this(spec, Long.MAX_VALUE);
+    }
+
+    /** The same, with every trade that bears a time before a stamp which has passed. */
+    public Ledger(ClusterSpec spec, long toStamp) {
         cluster = new RemoteCluster(spec);
         try {
+            cluster.awaitUncrosses(toStamp);
             cut = Cut.served(cluster, ServiceNames.SETTLEMENT);
         } catch (RuntimeException e) {
             cluster.close();

@@ -103,6 +103,12 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         throw new CommandException("a funds partition has no leader, or does not commit; see kestrel status");
     }
 
+    void awaitUncrosses(long toStamp) {
+        // Fails at once if nothing runs.
+        var _ = survey();
+        Uncrosses.await(loop, inspector, toStamp);
+    }
+
     @Override
     public Damage verify(Survey.Copy copy) {
         Damage damage = loop.await(

@@ -10,7 +10,9 @@ import kestrel.history.Historian;
 import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
+import kestrel.log.Restored;
 import kestrel.log.Segments;
+import kestrel.matching.MatchingMachine;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
@@ -65,6 +67,7 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
+        host.mesh().onCall(MessageType.ASK_UNCROSS, (question, answer) -> answer.accept(uncrossOf(byIndex.get(question.count()))));
         host.mesh().onCall(MessageType.ASK_RESULTS_END, (_, answer) -> answer.accept(ends().write()));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
@@ -74,6 +77,14 @@ final class Twins implements Agent {
             leaders.offer(stamp, venue);
             place(venue);
         }
+    }
+
+    private static Encoder uncrossOf(@Nullable DerivedService service) {
+        long watermark = service == null ? 0 : service.watermark();
+        Restored<DerivedMachine> state = service == null ? null : service.state();
+        return state != null && state.machine() instanceof MatchingMachine shard
+                ? new Encoder().i64(watermark).i64(shard.uncrossMicros())
+                : new Encoder(0);
     }
 
     /** The latest venue that the process with this data folder has heard of. */

@@ -75,6 +75,11 @@ final class Auctions {
         return progress.get(STAGE) != NOT_BEGUN;
     }
 
+    /** When the uncross began that is under way, or zero. */
+    long uncrossMicros() {
+        return isUncrossing() ? progress.get(START_MICROS) : 0;
+    }
+
     /** Whether the pair is amid the trades of an uncross, at {@link #price}. */
     boolean hasReportedUncross(int pair) {
         return progress.get(STAGE) == TRADING && progress.get(PAIR) == pair;

@@ -261,6 +261,11 @@ public final class MatchingMachine implements DerivedMachine {
         return auctions.hasReportedUncross(pair) ? Phase.CONTINUOUS : phases.of(pair);
     }
 
+    /** The time that the rest of an unfinished uncross's trades will bear, or zero. */
+    public long uncrossMicros() {
+        return auctions.uncrossMicros();
+    }
+
     /** Zero unless the breaker has paused the pair. */
     public long pauseEndMicros(int pair) {
         return phase(pair) == Phase.BREAKER ? phases.pauseEndMicros(pair) : 0;

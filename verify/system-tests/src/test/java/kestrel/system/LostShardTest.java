@@ -13,6 +13,7 @@ import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
+import kestrel.log.Folder;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,7 +83,7 @@ class LostShardTest {
     }
 
     @Test
-    void twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder(@TempDir Path dir) {
+    void twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder(@TempDir Path dir) throws IOException {
         try (TestCluster cluster = new TestCluster(
                 dir,
                 "--set=segment_bytes=4096",
@@ -105,6 +106,11 @@ class LostShardTest {
             assertThat(cluster.succeed("orders")).isEqualTo(orders);
             cluster.trade(100);
             cluster.succeed("audit");
+
+            Folder checkpoints = new Folder(FolderDisk.readOnly(cluster.folder.archiveDir()), "checkpoints/shard-0", 0);
+            String latest = checkpoints.numbered(checkpoints.numbers(".snapshot").getLast(), ".snapshot");
+            Files.writeString(cluster.folder.archiveDir().resolve(latest), "bad");
+            assertThat(cluster.run("audit").out()).contains("violation: the archive's " + latest);
         }
     }
 

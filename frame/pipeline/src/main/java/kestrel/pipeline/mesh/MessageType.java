@@ -82,6 +82,8 @@ public enum MessageType {
     SEARCH,
     /** Asks a shard's twin for the stamp of the batch that it fails on, which is zero if there is none. */
     ASK_HALT,
+    /** Asks a shard's twin for its watermark, and for the time at which the uncross began that it is amid, or zero. */
+    ASK_UNCROSS,
 
     /** Asks a funds member for its wall clock, and for the venue's time if it is sure of that. */
     ASK_TIME,

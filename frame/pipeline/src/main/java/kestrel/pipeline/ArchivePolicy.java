@@ -52,6 +52,25 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         return lastExpiry(files, restoredFrom(), true);
     }
 
+    /** The same, or else the end of the expired entries with which the log begins. */
+    @Nullable
+    Cursor checkedFrom(Segments files, Segments log) {
+        Cursor found = checkedFrom(files);
+        if (found != null || forGood) {
+            return found;
+        }
+        Block block = new Block(0);
+        Entry entry = new Entry();
+        Cursor at = log.startCursor(log.starts().first());
+        while (at != null
+                && (block.holds(at.position()) || log.readAfter(at, restoredFrom(), ArchiveReader.READ_BYTES, block))
+                && Stamp.micros(entry.read(block, at.position()).stamp()) < expiredMicros) {
+            at = new Cursor(entry.end(), entry.chain());
+            found = at;
+        }
+        return found;
+    }
+
     /** The same for keeping. What follows the older backup is kept too, in case the newer is lost, unless space is short. */
     @Nullable
     Cursor keptFrom(Segments files, boolean roomy) {

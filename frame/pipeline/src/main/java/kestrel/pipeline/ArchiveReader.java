@@ -34,6 +34,9 @@ final class ArchiveReader {
     /** The files as last listed. */
     private @Nullable Segments files;
 
+    /** The copy's own log, as of the last {@link #start}. */
+    private @Nullable Segments ownLog;
+
     ArchiveReader(Archive archive) {
         this.archive = archive;
     }
@@ -43,6 +46,7 @@ final class ArchiveReader {
         if (policy.forGood()) {
             return new Start(origin, true);
         }
+        ownLog = log;
         files = archive.relisted();
         Cursor first = policy.checkedFrom(files);
         boolean isFinal = first != null;
@@ -62,7 +66,10 @@ final class ArchiveReader {
     Gap check(ArchivePolicy policy, Cursor from, long end) {
         if (!has(files, from, end) && !has(archive.segments(), from, end) && !has(archive.relisted(), from, end)) {
             Segments listed = Objects.requireNonNull(files);
-            Cursor kept = policy.checkedFrom(listed);
+            // A folder keeps its last expired file. A bucket's lifecycle rule does not, so only the log can tell.
+            Cursor kept = ownLog != null && !archive.changesFiles() && listed.starts().floor(from.position()) == null
+                    ? policy.checkedFrom(listed, ownLog)
+                    : policy.checkedFrom(listed);
             if (kept != null && kept.position() > from.position()) {
                 return none(kept);
             }

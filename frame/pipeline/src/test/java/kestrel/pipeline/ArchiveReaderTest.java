@@ -2,6 +2,7 @@ package kestrel.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,11 +11,15 @@ import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
+import kestrel.log.Segments;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveReaderTest {
     /** A bucket's quick listing lacks what another process has stored among the older objects. */
@@ -35,5 +40,23 @@ class ArchiveReaderTest {
 
         assertThat(reader.check(policy, Cursor.START, Long.MAX_VALUE).first().position())
                 .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBucketThatHasDroppedAllOfAQuietLogLacksItOnlyIfItHasNotExpired(boolean hasExpired) {
+        Folder log = new Folder(new SimDisk(new SplittableRandom(1)), "shard-0", 1);
+        Log.create(log, Stamp.at(100), new Encoder().u8(1));
+        SimDisk empty = new SimDisk(new SplittableRandom(1));
+        Disk bucket = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> method.getName().equals("canChangeFiles") ? false : MethodHandles.lookup().unreflect(method).bindTo(empty).invokeWithArguments(arguments));
+        ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, "shard-0", 1), "a"));
+        ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, hasExpired ? 101 : 100, 0);
+
+        Cursor first = reader.start(policy, Cursor.START, new Segments(log)).cursor();
+
+        assertThat(reader.check(policy, first, Long.MAX_VALUE).first().position() > 0).isEqualTo(hasExpired);
     }
 }

@@ -6,6 +6,7 @@
 
 **Cause.** Nothing read `checkpoints/` until a rebuild or `history` needed one.
 
-**Fix.** `audit` reads each lane's latest, where it reads [the backups](audit-passed-a-damaged-backup.md). Earlier ones are not read, and one that is missing is not missed.
+**Fix.** `audit` reads them all, where it reads [the backups](audit-passed-a-damaged-backup.md). One that is missing is not missed.
+Reading only each lane's latest was tried first, and failed the test. By reading, a twin that has just started stores a later one if the last has a damaged header.
 
 **Test.** The end of `LostShardTest.twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder`.

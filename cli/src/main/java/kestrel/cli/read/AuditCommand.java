@@ -81,10 +81,14 @@ public final class AuditCommand implements Callable<Integer> {
         try {
             return report.passed()
                     ? report.withViolations(ArchivedBackups.damaged(folder))
-                            .withViolations(CheckpointCheck.damaged(new Folder(new ArchivePlace(folder).open(), "", folder.file().id())))
+                            .withViolations(CheckpointCheck.damaged(new Folder(
+                                    new ArchivePlace(folder).open(),
+                                    "",
+                                    folder.file().id())))
                     : report;
         } catch (UncheckedIOException e) {
-            Progress.say("the backups and checkpoints are not checked, since this host cannot read them: " + e.getMessage());
+            Progress.say(
+                    "the backups and checkpoints are not checked, since this host cannot read them: " + e.getMessage());
             return report;
         }
     }

@@ -67,9 +67,10 @@ final class ArchiveReader {
         if (!has(files, from, end) && !has(archive.segments(), from, end) && !has(archive.relisted(), from, end)) {
             Segments listed = Objects.requireNonNull(files);
             // A folder keeps its last expired file. A bucket's lifecycle rule does not, so only the log can tell.
-            Cursor kept = ownLog != null && !archive.changesFiles() && listed.starts().floor(from.position()) == null
-                    ? policy.checkedFrom(listed, ownLog)
-                    : policy.checkedFrom(listed);
+            Cursor kept =
+                    ownLog != null && !archive.changesFiles() && listed.starts().floor(from.position()) == null
+                            ? policy.checkedFrom(listed, ownLog)
+                            : policy.checkedFrom(listed);
             if (kept != null && kept.position() > from.position()) {
                 return none(kept);
             }

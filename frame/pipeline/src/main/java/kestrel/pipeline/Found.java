@@ -75,7 +75,8 @@ final class Found {
     LogEnd logAfter(Cursor loaded) {
         // A lane that has had no request has snapshots at its start too.
         if (loaded.position() == 0
-                && snapshots.kept().stream().noneMatch(kept -> kept.header().output().equals(loaded))
+                && snapshots.kept().stream()
+                        .noneMatch(kept -> kept.header().output().equals(loaded))
                 && !segments.starts().isEmpty()
                 && segments.starts().first() > 0) {
             return null;

@@ -51,12 +51,15 @@ class ArchiveReaderTest {
         Disk bucket = (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(),
                 new Class<?>[] {Disk.class},
-                (_, method, arguments) -> method.getName().equals("canChangeFiles") ? false : MethodHandles.lookup().unreflect(method).bindTo(empty).invokeWithArguments(arguments));
+                (_, method, arguments) -> method.getName().equals("canChangeFiles")
+                        ? false
+                        : MethodHandles.lookup().unreflect(method).bindTo(empty).invokeWithArguments(arguments));
         ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, "shard-0", 1), "a"));
         ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, hasExpired ? 101 : 100, 0);
 
         Cursor first = reader.start(policy, Cursor.START, new Segments(log)).cursor();
 
-        assertThat(reader.check(policy, first, Long.MAX_VALUE).first().position() > 0).isEqualTo(hasExpired);
+        assertThat(reader.check(policy, first, Long.MAX_VALUE).first().position() > 0)
+                .isEqualTo(hasExpired);
     }
 }

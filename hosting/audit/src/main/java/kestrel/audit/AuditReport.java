@@ -42,8 +42,19 @@ public record AuditReport(
     }
 
     public AuditReport withViolations(List<String> more) {
-        return new AuditReport(violationCount + more.size(), Stream.concat(violations.stream(), more.stream()).toList(), unchecked, doubtful,
-                reviewed, copies, snapshots, replayedBytes, trades, transfers, balances, openOrders);
+        return new AuditReport(
+                violationCount + more.size(),
+                Stream.concat(violations.stream(), more.stream()).toList(),
+                unchecked,
+                doubtful,
+                reviewed,
+                copies,
+                snapshots,
+                replayedBytes,
+                trades,
+                transfers,
+                balances,
+                openOrders);
     }
 
     public Result result() {

@@ -40,11 +40,14 @@ final class Uncrosses {
     /** See {@link #await(long, long)}. */
     static void await(LoopThread loop, Inspector inspector, long toStamp) {
         long told = ToldStamp.await(loop, inspector);
-        Placement placement = loop.call(() -> Objects.requireNonNull(inspector.venue()).placement());
+        Placement placement =
+                loop.call(() -> Objects.requireNonNull(inspector.venue()).placement());
         BiFunction<String, Integer, Optional<Word>> ask = (twin, shard) -> {
             CompletableFuture<Optional<Word>> word = new CompletableFuture<>();
             loop.post(() -> inspector.call(twin, MessageType.ASK_UNCROSS, new Encoder().varint(shard), answer -> {
-                Optional<Word> said = Optional.ofNullable(answer).filter(Decoder::hasRemaining).map(in -> new Word(in.i64(), in.i64()));
+                Optional<Word> said = Optional.ofNullable(answer)
+                        .filter(Decoder::hasRemaining)
+                        .map(in -> new Word(in.i64(), in.i64()));
                 if (said.filter(one -> one.watermark < told).isPresent()) {
                     inspector.demand(told);
                 }
@@ -88,8 +91,9 @@ final class Uncrosses {
             }
             // A shard that is set aside passes stamps, and does no work.
             if (!forProgress.waitMore(placement.asideFrom(shard) == 0 ? reached : 0)) {
-                throw new CommandException(ServiceNames.shard(shard)
-                        + " may have trades of this period still to make, and is down, stalled or set aside; see kestrel status");
+                throw new CommandException(
+                        ServiceNames.shard(shard)
+                                + " may have trades of this period still to make, and is down, stalled or set aside; see kestrel status");
             }
         }
     }

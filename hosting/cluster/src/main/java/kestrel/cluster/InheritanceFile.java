@@ -38,9 +38,14 @@ public final class InheritanceFile {
         StringBuilder toml = new StringBuilder("version = %d\nhistory = %d\n"
                 .formatted(TomlFile.VERSION, cluster.file().history()));
         for (InheritedFiles.Source archive : heir.inherited.archives) {
-            toml.append(archive.disk() instanceof BucketDisk bucket
-                    ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
-                    : "\n[[folder]]\npath = " + quoted(Path.of(archive.name()).toAbsolutePath().normalize().toString()) + "\n");
+            toml.append(
+                    archive.disk() instanceof BucketDisk bucket
+                            ? "\n[[bucket]]\n" + ArchivePlace.toml(bucket.spec())
+                            : "\n[[folder]]\npath = "
+                                    + quoted(Path.of(archive.name())
+                                            .toAbsolutePath()
+                                            .normalize()
+                                            .toString()) + "\n");
             toml.append(line(LEFT_OUT, archive.leftOut()));
             if (archive.disk().canChangeFiles()) {
                 toml.append(line(OWNER, ArchiveOwner.marksIn(archive.disk())));
@@ -72,17 +77,25 @@ public final class InheritanceFile {
             // The old storage may be this venue's now. So may the other old site's, which has other entries.
             Path guessed = HistoryFolders.of(storage, HistoryFolders.historyOf(noted));
             if (!guessed.equals(cluster.archiveDir()) && !guessed.equals(noted)) {
-                archives.add(source(guessed.toString(), FolderDisk.readOnlyCopies(guessed), folder, words(folder, OWNER)));
+                archives.add(
+                        source(guessed.toString(), FolderDisk.readOnlyCopies(guessed), folder, words(folder, OWNER)));
             }
         }
         for (TomlFile bucket : toml.has("bucket") ? toml.tables("bucket") : List.<TomlFile>of()) {
             BucketSpec spec = ArchivePlace.read(bucket);
-            archives.add(source(spec.toString(), new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))), bucket, List.of()));
+            archives.add(source(
+                    spec.toString(),
+                    new BucketDisk(spec, FolderDisk.readOnly(file.resolveSibling(ArchivePlace.STAGING))),
+                    bucket,
+                    List.of()));
         }
         Map<String, Long> limits = new LinkedHashMap<>();
         TomlFile listed = toml.table("limits");
         listed.keys().forEach(folder -> limits.put(folder, listed.number(folder)));
-        return new HeirDisk(own, cluster.file(), new InheritedFiles(archives, limits, cluster.file().id()));
+        return new HeirDisk(
+                own,
+                cluster.file(),
+                new InheritedFiles(archives, limits, cluster.file().id()));
     }
 
     private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml, List<String> owners) {

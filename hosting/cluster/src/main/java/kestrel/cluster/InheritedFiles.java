@@ -49,7 +49,8 @@ public final class InheritedFiles {
     public record Source(String name, Disk disk, Set<String> leftOut, List<String> owners) {
         private boolean offers(String folder) {
             return !leftOut.contains(folder)
-                    && (owners.isEmpty() || orElse(() -> ArchiveOwner.marksIn(disk).equals(owners), false));
+                    && (owners.isEmpty()
+                            || orElse(() -> ArchiveOwner.marksIn(disk).equals(owners), false));
         }
     }
 
@@ -88,7 +89,8 @@ public final class InheritedFiles {
                     .collect(Collectors.toCollection(TreeSet::new));
             List<Segments> logs = disks(folder)
                     .flatMap(archive -> orElse(
-                            () -> Stream.of(new Segments(new Folder(archive, folder, clusterId))), Stream.<Segments>empty()))
+                            () -> Stream.of(new Segments(new Folder(archive, folder, clusterId))),
+                            Stream.<Segments>empty()))
                     .toList();
             listed = new Listed(names, new SegmentCopies(logs), System.nanoTime());
             listings.put(folder, listed);
@@ -107,7 +109,8 @@ public final class InheritedFiles {
 
     private Stream<Disk> holders(String folder, String name) {
         return disks(folder)
-                .filter(archive -> names(folder).contains(name) && orElse(() -> archive.exists(folder + "/" + name), false));
+                .filter(archive ->
+                        names(folder).contains(name) && orElse(() -> archive.exists(folder + "/" + name), false));
     }
 
     DiskFile open(String folder, String name) {

@@ -67,7 +67,10 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
-        host.mesh().onCall(MessageType.ASK_UNCROSS, (question, answer) -> answer.accept(uncrossOf(byIndex.get(question.count()))));
+        host.mesh()
+                .onCall(
+                        MessageType.ASK_UNCROSS,
+                        (question, answer) -> answer.accept(uncrossOf(byIndex.get(question.count()))));
         host.mesh().onCall(MessageType.ASK_RESULTS_END, (_, answer) -> answer.accept(ends().write()));
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);

@@ -150,18 +150,22 @@ public final class ArchivedBackups {
     public static List<String> damaged(ClusterFolder cluster) {
         ArchivePlace own = new ArchivePlace(cluster);
         Path place = own.bucket().isPresent() ? own.file() : cluster.archiveDir();
-        BackupShelf shelf = new BackupShelf(own.bucket().<Disk>map(own::disk).orElseGet(() -> FolderDisk.readOnlyCopies(place)));
+        BackupShelf shelf =
+                new BackupShelf(own.bucket().<Disk>map(own::disk).orElseGet(() -> FolderDisk.readOnlyCopies(place)));
         List<Item> finished = shelf.finished();
         List<Item> latest = finished.stream().limit(BackupPins.KEPT).toList();
         Map<String, String> damage = new TreeMap<>();
         shelf.unreadable(finished).stream()
-                .filter(path -> latest.size() < BackupPins.KEPT || path.compareTo(latest.getLast().path()) > 0)
+                .filter(path -> latest.size() < BackupPins.KEPT
+                        || path.compareTo(latest.getLast().path()) > 0)
                 .forEach(path -> damage.put(path, BAD_MANIFEST));
-        latest.forEach(item -> inFolder(place, shelf, item, BackupCheck::damage).ifPresent(why -> damage.put(item.path(), why)));
+        latest.forEach(item ->
+                inFolder(place, shelf, item, BackupCheck::damage).ifPresent(why -> damage.put(item.path(), why)));
         // One that is dropped meanwhile loses its manifest first.
         return damage.entrySet().stream()
                 .filter(found -> shelf.hasManifest(found.getKey()))
-                .map(found -> "the archive's " + found.getKey() + " cannot be restored, so take two new backups: " + found.getValue())
+                .map(found -> "the archive's " + found.getKey() + " cannot be restored, so take two new backups: "
+                        + found.getValue())
                 .toList();
     }
 

@@ -6,7 +6,7 @@ import kestrel.log.Folder;
 import kestrel.log.SnapshotFile;
 import kestrel.pipeline.spec.ServiceNames;
 
-/** Reads each lane's latest checkpoint, from which a rebuild may have to start. No process reads it again once it is stored. */
+/** Reads the lanes' checkpoints, from which a rebuild may have to start. No process checks one again once it is stored. */
 public final class CheckpointCheck {
     private CheckpointCheck() {}
 
@@ -16,10 +16,12 @@ public final class CheckpointCheck {
         return all.disk().list(all.path()).stream()
                 .filter(ServiceNames::isService)
                 .map(all::in)
-                .flatMap(lane -> lane.numbers(".snapshot").reversed().stream().limit(1).map(micros -> lane.numbered(micros, ".snapshot")))
+                .flatMap(lane -> lane.numbers(".snapshot").stream().map(micros -> lane.numbered(micros, ".snapshot")))
                 // It may have expired meanwhile.
-                .filter(path -> !SnapshotFile.isIntact(archive, path) && archive.disk().exists(path))
-                .map(path -> "the archive's " + path + " is damaged; delete it, and restart a twin of that lane for a new one")
+                .filter(path ->
+                        !SnapshotFile.isIntact(archive, path) && archive.disk().exists(path))
+                .map(path -> "the archive's " + path
+                        + " is damaged; delete it, and restart a twin of that lane for a new one")
                 .toList();
     }
 }

@@ -151,10 +151,9 @@ public final class ShardRebuild {
             Instant time = Manifest.timeOf(reached.stream().min(Long::compare).orElse(0L));
             progress.update("at " + time);
             if (!patience.waitMore(reached)) {
-                throw new CommandException(
-                        wiring.service(behind.getFirst()) + " gets no further than " + time
-                                + "; see kestrel status for a twin that is down or an archive that is damaged. If its twins have lost only"
- + " their snapshots, move its log out of their data folders. Then run this again");
+                throw new CommandException(wiring.service(behind.getFirst()) + " gets no further than " + time
+                        + "; see kestrel status for a twin that is down or an archive that is damaged. If its twins have lost only"
+                        + " their snapshots, move its log out of their data folders. Then run this again");
             }
         }
     }

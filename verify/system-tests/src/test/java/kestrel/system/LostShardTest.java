@@ -83,7 +83,8 @@ class LostShardTest {
     }
 
     @Test
-    void twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder(@TempDir Path dir) throws IOException {
+    void twinsThatLostOnlyTheirSnapshotsAreRebuiltFromACheckpointBeforeTheFirstOrder(@TempDir Path dir)
+            throws IOException {
         try (TestCluster cluster = new TestCluster(
                 dir,
                 "--set=segment_bytes=4096",
@@ -92,13 +93,15 @@ class LostShardTest {
                 "--set=backup_interval_ms=0")) {
             cluster.upAndFund();
             awaitCheckpoints(cluster);
-            while (TWINS.stream().anyMatch(twin -> Files.exists(
-                    cluster.folder.dataDir(twin).resolve("log/shard-0/" + "0".repeat(20) + ".segment")))) {
+            while (TWINS.stream()
+                    .anyMatch(twin -> Files.exists(
+                            cluster.folder.dataDir(twin).resolve("log/shard-0/" + "0".repeat(20) + ".segment")))) {
                 cluster.trade(500);
             }
             String orders = cluster.succeed("orders");
             cluster.handle.processes().stop(TWINS);
-            TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin).resolve("snapshots/shard-0")));
+            TWINS.forEach(twin ->
+                    ClusterFolder.deleteTree(cluster.folder.dataDir(twin).resolve("snapshots/shard-0")));
             cluster.handle.processes().start(TWINS);
 
             cluster.succeed("shard rebuild", "0");
@@ -108,17 +111,17 @@ class LostShardTest {
             cluster.succeed("audit");
 
             Folder checkpoints = new Folder(FolderDisk.readOnly(cluster.folder.archiveDir()), "checkpoints/shard-0", 0);
-            String latest = checkpoints.numbered(checkpoints.numbers(".snapshot").getLast(), ".snapshot");
+            String latest =
+                    checkpoints.numbered(checkpoints.numbers(".snapshot").getLast(), ".snapshot");
             Files.writeString(cluster.folder.archiveDir().resolve(latest), "bad");
             assertThat(cluster.run("audit").out()).contains("violation: the archive's " + latest);
         }
     }
 
     private static void awaitCheckpoints(TestCluster cluster) {
-            TestCluster.await(() -> Stream.of("shard-0", "shard-1", "transfers")
-                    .allMatch(lane ->
-                            FolderDisk.readOnly(cluster.folder.archiveDir()).list("checkpoints/" + lane).stream()
-                                    .anyMatch(name -> name.endsWith(".snapshot"))));
+        TestCluster.await(() -> Stream.of("shard-0", "shard-1", "transfers")
+                .allMatch(lane -> FolderDisk.readOnly(cluster.folder.archiveDir()).list("checkpoints/" + lane).stream()
+                        .anyMatch(name -> name.endsWith(".snapshot"))));
     }
 
     private static void tradeUntilTrimmed(TestCluster cluster) {

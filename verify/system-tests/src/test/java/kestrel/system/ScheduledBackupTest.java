@@ -96,8 +96,11 @@ class ScheduledBackupTest {
                 old.trade(1000);
             }
             trades = old.succeed("trades");
-        Files.writeString(backups().getLast().resolve("snapshots/settlement/" + "0".repeat(19) + "1.snapshot"), "bad");
-            assertThat(old.run("audit").out()).contains("violation: the archive's backups/" + backups().getLast().getFileName());
+            Files.writeString(
+                    backups().getLast().resolve("snapshots/settlement/" + "0".repeat(19) + "1.snapshot"), "bad");
+            assertThat(old.run("audit").out())
+                    .contains("violation: the archive's backups/"
+                            + backups().getLast().getFileName());
             old.succeed("down");
         }
 

@@ -17,9 +17,9 @@ final class EndedOrders {
     private Long2LongHashMap newer = new Long2LongHashMap(UNKNOWN);
     private Long2LongHashMap older = new Long2LongHashMap(UNKNOWN);
 
-    /** Takes any report. */
+    /** Takes any report. A level's id is its quote's, which an order may have too. */
     void note(Execution report) {
-        if (!Execution.isFinal(report.status) || !report.isOfEvent()) {
+        if (!Execution.isFinal(report.status) || !report.isOfEvent() || report.level) {
             return;
         }
         if (newer.size() == ORDERS_PER_MAP) {

@@ -342,6 +342,10 @@ final class Execution {
         };
     }
 
+    boolean isNamed(String wanted) {
+        return wanted.equals(name(new TextBuffer(64)).toString());
+    }
+
     /** A level's is like 41.B.9950, with its price in ticks. */
     private TextBuffer name(TextBuffer text) {
         text.number(orderId);

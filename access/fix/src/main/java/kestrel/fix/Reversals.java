@@ -75,7 +75,10 @@ final class Reversals {
         if (!dropCopy && !order.hasFill() && reachesTrade(inquiry)) {
             return;
         }
-        if (order.isUnknown() && store.tableState() == TableState.EXACT) {
+        if (order.isLevel) {
+            // What the table or funds has under its id is another order.
+            order.end();
+        } else if (order.isUnknown() && store.tableState() == TableState.EXACT) {
             int row = store.orders.find(reversal.account, reversal.clientOrderId, reversal.pair);
             if (row != NONE && store.orders.hasHadTrade(row, reversal.tradeSeq)) {
                 follow(inquiry, row);

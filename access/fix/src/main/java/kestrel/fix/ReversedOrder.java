@@ -14,7 +14,7 @@ import kestrel.protocol.OrderState;
 final class ReversedOrder {
     final Report reversal;
 
-    /** Known only from the session's report of the trade. */
+    /** Of a reversal that an earlier release stored, only the session's report of the trade says so. */
     boolean isLevel;
 
     private OrderState state;
@@ -27,6 +27,7 @@ final class ReversedOrder {
 
     ReversedOrder(Report reversal) {
         this.reversal = reversal;
+        isLevel = reversal.level;
         state = requireNonNull(reversal.orderAtTrade);
         if (hasTotals()) {
             endIfFinal(Execution.openStatus(state));
@@ -70,6 +71,9 @@ final class ReversedOrder {
         boolean isTheFill = isTrade && report.tradeSeq == reversal.tradeSeq;
         hasFill |= isTheFill;
         isLevel |= isTheFill && report.level;
+        if (!isTheFill && (isLevel || report.level)) {
+            return;
+        }
         // The trade's own request may have had earlier fills.
         boolean isLater = !(isTrade && report.tradeSeq < reversal.tradeSeq) && report.order.filled() >= state.filled();
         if (isTheFill || (isLater && !hasEnded && report.firstTrade != 0 && report.firstTrade <= reversal.tradeSeq)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static kestrel.state.RecordTable.NONE;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
@@ -11,12 +12,14 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import kestrel.client.AccountOrders;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class StatusRequests {
     private static final int MAX_OPEN = 256;
     private static final int MAX_TRIES = 3;
+    private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
     private static final Duration DECISION_WAIT = Duration.ofSeconds(2);
 
     /** {@code events} is by order id, or by {@link Level}. */
@@ -106,7 +110,11 @@ final class StatusRequests {
         if (watches.size() >= MAX_OPEN) {
             throw new Denied(Reason.RESULTS_PENDING);
         }
-        if (single) {
+        if (single && LEVEL_NAME.matcher(message.asSent(FIX44Tags.OrderID)).matches()) {
+            ticket.levelName = message.text(FIX44Tags.OrderID);
+            ticket.symbol = message.text(FIX44Tags.Symbol);
+            listOrders(ticket, done);
+        } else if (single) {
             ticket.id = store.orders.idOf(ticket.account, ticket.clOrdId);
             tellStatus(ticket, done);
         } else {
@@ -269,17 +277,23 @@ final class StatusRequests {
                 rejects.deny(ticket, requireNonNull(answer.denial()));
             } else {
                 List<OpenOrder> open = upToDate(answer.value(), watch);
-                open.removeIf(order -> ticket.listsOneSide && order.side() != Terms.side(ticket));
-                tell(ticket, open);
+                open.removeIf(order -> (ticket.listsOneSide && order.side() != Terms.side(ticket))
+                        || (pair != Request.ALL_PAIRS && order.pair() != pair));
+                if (ticket.levelName.isEmpty()) {
+                    tell(ticket, open);
+                } else {
+                    tellOfLevel(ticket, open);
+                }
             }
             done.run();
         });
     }
 
+    /** Applies all the events since the listing. To leave out what they placed would show half of a quote. */
     private List<OpenOrder> upToDate(AccountOrders listed, Watch watch) {
         List<OpenOrder> open = new ArrayList<>();
         for (OpenOrder row : listed.rows()) {
-            Report event = watch.events.get(
+            Report event = watch.events.remove(
                     row.level()
                             ? new Level(row.pair(), row.side(), row.price(), row.clientOrderId())
                             : row.clientOrderId());
@@ -296,14 +310,54 @@ final class StatusRequests {
                         0,
                         true));
             } else if (event.event != Event.DONE) {
-                OrderState state = notBefore(row.state(), event);
-                String label = event.request == null ? "" : event.request.options.label();
-                state = Executions.labelled(state, label.isEmpty() ? state.label() : label);
+                OrderState state = asOf(row.state(), event);
                 open.add(new OpenOrder(
                         row.account(), row.clientOrderId(), row.pair(), row.side(), state, row.expiresAt()));
             }
         }
+        watch.events.values().stream()
+                .filter(event -> event.event != Event.DONE && !listed.cursor().covers(event.shard, event.position))
+                .sorted(Comparator.<Report>comparingLong(event -> event.clientOrderId).thenComparingInt(event -> event.pair).thenComparingLong(event -> event.price))
+                .forEach(event -> addPlaced(event, open));
         return open;
+    }
+
+    /** An order that is still taking does not rest yet. */
+    private void addPlaced(Report event, List<OpenOrder> open) {
+        if (event.event != Event.RESTING && event.request != null) {
+            return;
+        }
+        OrderState state = requireNonNullElse(event.order, new OrderState("", event.price, event.quantity, 0, 0));
+        if (!event.level) {
+            state = asOf(state, event);
+        }
+        open.add(new OpenOrder(event.account, event.clientOrderId, event.pair, requireNonNull(event.side), state, 0, 0, event.level));
+    }
+
+    private OrderState asOf(OrderState listed, Report event) {
+        OrderState state = notBefore(listed, event);
+        String label = event.request == null ? "" : event.request.options.label();
+        return Executions.labelled(state, label.isEmpty() ? state.label() : label);
+    }
+
+    /** Funds has a level only while it stands. */
+    private void tellOfLevel(Ticket ticket, List<OpenOrder> open) {
+        for (OpenOrder order : open) {
+            start(ticket, order);
+            if (order.level() && execution.isNamed(ticket.levelName)) {
+                store.send(execution);
+                return;
+            }
+        }
+        rejects.business(ticket, BusinessRejectReasonValues.UnknownID, "too_late: no such level stands");
+    }
+
+    private void start(Ticket ticket, OpenOrder order) {
+        start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
+        if (order.level()) {
+            execution.level = true;
+            execution.order = order.state();
+        }
     }
 
     private void tell(Ticket ticket, List<OpenOrder> open) {
@@ -314,12 +368,7 @@ final class StatusRequests {
                     .put(FIX44Tags.LastRptRequested, 'Y'));
         }
         for (int i = 0; i < open.size(); i++) {
-            OpenOrder order = open.get(i);
-            start(ticket, order.clientOrderId(), order.pair(), order.side(), nameOf(order), order.state());
-            if (order.level()) {
-                execution.level = true;
-                execution.order = order.state();
-            }
+            start(ticket, open.get(i));
             execution.index = i + 1;
             execution.count = open.size();
             store.send(execution);

@@ -28,6 +28,8 @@ final class Ticket {
     char side = '1';
     /** For a mass status. */
     boolean listsOneSide;
+    /** The OrderID of the level that a status request asks about, or empty. */
+    String levelName = "";
 
     char massType;
     long account;

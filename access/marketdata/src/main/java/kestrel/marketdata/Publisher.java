@@ -333,7 +333,7 @@ final class Publisher implements Agent {
             market.offer(
                     new PairNews(market.seq(), new Notice.PairChanged(notice.timeMicros(), notice.change(), terms)));
         } else if (event
-                instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _, long bookedMicros)) {
+                instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _, long bookedMicros, var _)) {
             Market market = mirror.market(fill.pair());
             if (market.seq() < pairSeq || mirror.timeMicros() < bookedMicros) {
                 return false;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.SetFrozen;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,68 @@ class FixLaddersTest extends FixScene {
 
         assertThat(ann.send(quote(1, 1, 10) + "|9004=5|9005=1000").sync())
                 .anyMatch(message -> ScriptedFirm.has(message, "35=b|297=5|58=account_frozen*"));
+    }
+
+    @Test
+    void eachEntrysSecurityIdIsComparedWithItsOwnSymbol() {
+        String first = quote(1, 1, 10).replace("304=1|295=1", "304=2|295=2").replace("55=A", "55=A|48=A");
+
+        ann.send(first + "|299=2|55=B|48=A|132=9|134=2").expectOnly("35=3|371=48");
+        ann.send(first + "|299=2|55=B|48=B|132=9|134=2").sync();
+
+        assertThat(labelsOf(1)).hasSize(2);
+    }
+
+    @Test
+    void aMassStatusThatAQuoteOvertakesListsTheNewLadder() {
+        ann.send(quote(1, 1, 10)).sync();
+        // The list has been made, and waits on the way.
+        world.network().cut(leader().host, gateway(0).host);
+        ann.send("35=AF|584=all|585=7|1=1");
+        run(20);
+        fromDesk(new Request().quote(1, 2, 0, Ladder.builder().bid(11, 3).build()), new Request().limit(1, 3, 0, Side.BUY, TimeInForce.GTC, 5, 4));
+        run(20);
+        world.network().healAll();
+
+        assertThat(ann.sync())
+                .filteredOn(message -> ScriptedFirm.has(message, "150=I"))
+                .extracting(message -> message.get(37) + " " + message.get(151))
+                .containsExactly("2.B.11 3", "3 4");
+    }
+
+    @Test
+    void aStatusRequestFindsALevelByItsOrderId() {
+        ann.send(quote(7, 1, 10)).sync();
+        bobSells(1, 10);
+        ann.sync();
+
+        ann.send("35=H|37=7.B.10|11=7|1=1|55=A|54=1").expectOnly("150=I|37=7.B.10|39=1|14=1|151=1");
+        ann.send("35=H|37=7.B.11|11=7|1=1|55=A|54=1").expectOnly("35=j|58=too_late*");
+    }
+
+    @Test
+    void aLevelsTradeCancelIsNotAboutTheOrderWithItsId() {
+        ann.send(buy("9", 1, 50, 5)).expect("150=0");
+        bobSells(20, 5);
+        ann.send(quote(9, 1, 10)).sync();
+        bobSells(1, 10);
+        ann.sync();
+        ScriptedFirm late = dropCopy().logOn(0, "|9002=1");
+
+        reverse(2);
+
+        ann.expectOnly("150=H|37=9.B.10|38=2|44=10|14=1|39=B");
+        late.expectOnly("150=H|37=9.B.10|38=2|44=10|14=1|39=B");
+    }
+
+    @Test
+    void aFilledLevelDoesNotMakeTheCancelledOrderWithItsIdFilled() {
+        ann.send(buy("7", 1, 1, 5)).send(cancel("c", "7", 1)).send(quote(7, 1, 10)).sync();
+        bobSells(2, 10);
+        ann.sync();
+        ann.logOut();
+
+        ann.logOn(1, "").send(cancel("late", "7", 1)).expectOnly("35=9|39=4");
     }
 
     /** The ladders are pulled, filled, cancelled, replaced and never placed. Half of a sixth stands. */

@@ -214,18 +214,30 @@ public final class Support {
             int tag = message.tagAt(index);
             Dictionary.Field field = anyValue.get(tag) ? null : Dictionary.FIX_44.field(tag);
             if (field != null
-                    && !valuesOf(tag, field, message)
+                    && !valuesOf(index, field, message)
                             .contains(message.valueAt(index).toString())) {
                 throw new InvalidField(tag, Fault.VALUE);
             }
         }
     }
 
-    private List<String> valuesOf(int tag, Dictionary.Field field, Fields message) {
+    private List<String> valuesOf(int index, Dictionary.Field field, Fields message) {
+        int tag = message.tagAt(index);
         // A pair has no other id than its name.
         return tag == FIX44Tags.SecurityID
-                ? List.of(symbolOf(message))
+                ? List.of(symbolFor(index, message))
                 : someValues.getOrDefault(tag, field.countsGroup() ? NO_ENTRIES : List.of());
+    }
+
+    /** In a group's entry, Symbol comes before SecurityID. */
+    private static String symbolFor(int securityIdIndex, Fields message) {
+        for (int index = securityIdIndex; index >= 0; index--) {
+            if (message.tagAt(index) == FIX44Tags.Symbol) {
+                String symbol = message.valueAt(index).toString();
+                return symbol.equals(NO_SYMBOL) ? "" : symbol;
+            }
+        }
+        return symbolOf(message);
     }
 
     private Support acts(int... tags) {

@@ -16,8 +16,9 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param fill as it was reported, with the trade's time
  * @param order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0
  * @param bookedMicros the time of the trade's entry, which is later than its own in an uncross. Clients are not sent it
+ * @param level whether the order is a level of the quote that has its id. False if the reversal was stored without that
  */
-public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros)
+public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level)
         implements LaneEvent {
     static final int TYPE = 2;
 
@@ -37,18 +38,20 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
                 true);
         ReverseTrade.Orders orders = match.orders();
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
+        boolean level = orders != null && (side == Side.BUY ? orders.buyIsLevel() : orders.sellIsLevel());
         return new ReversedFill(
-                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()));
+                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()), level);
     }
 
     static ReversedFill read(Decoder in) {
         return new ReversedFill(
-                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in), 0);
+                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in), 0, in.hasRemaining() && in.flag());
     }
 
     @Override
     public void write(Encoder out) {
         fill.write(out.u8(TYPE).varint(timeMicros).varint(account).varint(pairSeq));
         order.write(out);
+        out.flag(level);
     }
 }

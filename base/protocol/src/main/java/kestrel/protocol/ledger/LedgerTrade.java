@@ -111,6 +111,10 @@ public final class LedgerTrade {
         return side == takerSide ? takerOrder : makerOrder;
     }
 
+    public boolean isLevel(Side side) {
+        return side == takerSide ? takerIsLevel : makerIsLevel;
+    }
+
     /** That side's order as the trade left it, without its label. Nothing has filled if the totals are not known. */
     public OrderState stateAfter(Side side) {
         return side == takerSide

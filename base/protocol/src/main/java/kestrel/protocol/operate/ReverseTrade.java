@@ -6,6 +6,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
@@ -39,6 +40,11 @@ public record ReverseTrade(
     @Override
     public Kind kind() {
         return Kind.REVERSE_TRADE;
+    }
+
+    @Override
+    public Rulebook since() {
+        return equals(withoutLevels()) ? Operation.super.since() : Rulebook.V0_6_0;
     }
 
     @Override
@@ -94,7 +100,7 @@ public record ReverseTrade(
                         trade.order(Side.BUY),
                         trade.order(Side.SELL),
                         trade.totals.areKnown()
-                                ? new Orders(trade.stateAfter(Side.BUY), trade.stateAfter(Side.SELL))
+                                ? new Orders(trade.stateAfter(Side.BUY), trade.stateAfter(Side.SELL), trade.isLevel(Side.BUY), trade.isLevel(Side.SELL))
                                 : null,
                         trade.timeMicros(stamp)));
     }
@@ -106,12 +112,24 @@ public record ReverseTrade(
     /** Whether this says of the trade what the ledger does. */
     public boolean undoes(long stamp, LedgerTrade trade) {
         ReverseTrade exact = of(stamp, trade);
-        return equals(
-                match == null ? new ReverseTrade(exact.pair, exact.tradeSeq, exact.base, exact.quote, null) : exact);
+        return equals(exact) || equals(exact.withoutLevels()) || equals(exact.with(null));
     }
 
-    /** Both orders as the trade left them. */
-    public record Orders(OrderState buy, OrderState sell) {}
+    /** As it was stored before {@link Rulebook#V0_6_0}. */
+    private ReverseTrade withoutLevels() {
+        return match == null || match.orders == null ? this : with(match.with(new Orders(match.orders.buy, match.orders.sell)));
+    }
+
+    private ReverseTrade with(@Nullable Match other) {
+        return new ReverseTrade(pair, tradeSeq, base, quote, other);
+    }
+
+    /** Both orders as the trade left them, and whether each is a level of the quote that has its id. */
+    public record Orders(OrderState buy, OrderState sell, boolean buyIsLevel, boolean sellIsLevel) {
+        public Orders(OrderState buy, OrderState sell) {
+            this(buy, sell, false, false);
+        }
+    }
 
     /**
      * What each side was told of the trade, so that it can be told the same of the reversal.
@@ -135,6 +153,10 @@ public record ReverseTrade(
         /** Also added to it, if the time is not the stamp's, as in a later piece of an uncross. */
         private static final int TIME_FOLLOWS = 4;
 
+        // And these, for the orders that are levels.
+        private static final int BUY_IS_LEVEL = 8;
+        private static final int SELL_IS_LEVEL = 16;
+
         /** Of a trade whose orders are not known. */
         public Match(
                 long stamp, long pairSeq, Side takerSide, long price, long quantity, long buyOrder, long sellOrder) {
@@ -145,25 +167,30 @@ public record ReverseTrade(
             long stamp = in.varint();
             long pairSeq = in.varint();
             int flags = in.u8();
-            if (flags > (TIME_FOLLOWS | ORDERS_FOLLOW | Side.SELL.ordinal())) {
+            if (flags >= 2 * SELL_IS_LEVEL) {
                 throw new MalformedException("a reversal's match has unknown flags");
             }
             return new Match(
                     stamp,
                     pairSeq,
-                    Side.values()[flags & ~(TIME_FOLLOWS | ORDERS_FOLLOW)],
+                    Side.values()[flags & 1],
                     in.varint(),
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    (flags & ORDERS_FOLLOW) == 0 ? null : new Orders(OrderState.read(in), OrderState.read(in)),
+                    (flags & ORDERS_FOLLOW) == 0 ? null : new Orders(OrderState.read(in), OrderState.read(in), (flags & BUY_IS_LEVEL) != 0, (flags & SELL_IS_LEVEL) != 0),
                     (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint());
         }
 
+        private Match with(Orders others) {
+            return new Match(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, others, timeMicros);
+        }
+
         private void write(Encoder out) {
+            int ofOrders = orders == null ? 0 : ORDERS_FOLLOW | (orders.buyIsLevel ? BUY_IS_LEVEL : 0) | (orders.sellIsLevel ? SELL_IS_LEVEL : 0);
             boolean hasOwnTime = timeMicros != Stamp.micros(stamp);
             out.varint(stamp).varint(pairSeq);
-            out.u8(takerSide.ordinal() | (orders == null ? 0 : ORDERS_FOLLOW) | (hasOwnTime ? TIME_FOLLOWS : 0));
+            out.u8(takerSide.ordinal() | ofOrders | (hasOwnTime ? TIME_FOLLOWS : 0));
             out.varint(price).varint(quantity).varint(buyOrder).varint(sellOrder);
             if (orders != null) {
                 orders.buy.write(out);

@@ -92,6 +92,15 @@ final class CsvInput {
         return use(column, Use.FREE_TEXT);
     }
 
+    /** One side of a quote. */
+    String levels(int column) {
+        return use(column, Use.LEVELS);
+    }
+
+    boolean hasColumn(int column) {
+        return places[column] >= 0;
+    }
+
     private String use(int column, Use use) {
         String text = cell(column);
         if (text.isEmpty()) {
@@ -106,7 +115,7 @@ final class CsvInput {
         return number(column, Use.AMOUNT);
     }
 
-    /** One of several in a cell that has been read as {@link #text}. */
+    /** One of several in a cell that has been read as {@link #levels}. */
     Amount amount(int column, String part) {
         numberColumn = column;
         style.parse(part, amount);

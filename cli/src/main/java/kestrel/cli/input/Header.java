@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** The columns that a kind of file has. A column's number is its place here, whatever its place in a file. */
 record Header(List<String> required, List<String> optional) {
-    /** An unknown column that starts like a missing one, underscores aside, is taken for a misspelling. */
+    /** An unknown column that starts like a missing one, underscores aside, or is its singular, is taken for a misspelling. */
     private static final int TYPO_PREFIX = 5;
 
     static Header of(String required, String... optional) {
@@ -37,7 +37,7 @@ record Header(List<String> required, List<String> optional) {
     Optional<String> meantBy(String unknown, List<String> names) {
         return optional.stream()
                 .filter(name -> !names.contains(name)
-                        && name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX))
+                        && (name.equals(unknown + "s") || name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX)))
                 .findFirst();
     }
 

@@ -159,6 +159,10 @@ public final class OrderFile {
 
     private void quote(CsvInput row, long account, long id, int pair) {
         refuseTermsOfOrder(row, "a quote has its levels in the columns bids and asks");
+        if (!row.hasColumn(BIDS) && !row.hasColumn(ASKS)) {
+            // Its levels may be under other headings, and it would pull the ladder.
+            throw row.badValue(ACTION, "needs a column bids or asks; for a pull, leave them empty");
+        }
         LadderReader ladder = new LadderReader(markets, pair);
         readLevels(row, BIDS, Side.BUY, ladder);
         readLevels(row, ASKS, Side.SELL, ladder);
@@ -166,7 +170,7 @@ public final class OrderFile {
     }
 
     private static void readLevels(CsvInput row, int column, Side side, LadderReader ladder) {
-        for (String level : row.has(column) ? row.text(column).split(" +", -1) : new String[0]) {
+        for (String level : row.has(column) ? row.levels(column).split(" +", -1) : new String[0]) {
             String[] parts = level.split(":", -1);
             if (parts.length != 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
                 throw row.badValue(column, "is not a list of price:quantity, as in 99.5:2 99:10");

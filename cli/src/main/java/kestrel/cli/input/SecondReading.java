@@ -17,6 +17,9 @@ final class SecondReading {
     private static final Pattern CUT_AMOUNT =
             Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+),([0-9]{1,12}|[0-9]{3}\\.[0-9]+)");
 
+    /** A side of a quote has no word, and no level with two colons. */
+    private static final Pattern NOT_LEVELS = Pattern.compile(":[^ :]*:|[\\p{L}&&[^eE]]");
+
     private final char separator;
     private final boolean[] ignored;
     private final boolean[] optional;
@@ -27,6 +30,7 @@ final class SecondReading {
     record Use(Predicate<String> fits, Predicate<String> mayBeCut) {
         static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
         static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
+        static final Use LEVELS = new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
         static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
 
         static Use name(Predicate<String> fits) {

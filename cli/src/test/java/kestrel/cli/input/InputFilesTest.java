@@ -304,6 +304,31 @@ class InputFilesTest {
         assertThat(plain).containsExactly(true);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bid,ask", "bids,Ask", "buys,sells"})
+    void levelsUnderOtherHeadingsDoNotPullTheLadder(String headings) {
+        assertThatThrownBy(() -> quotePlacesLevels(headings, "99:1,101:1"))
+                .isInstanceOf(CommandException.class)
+                .hasMessageMatching(".*(bids|asks).*");
+    }
+
+    @Test
+    void aQuotesTwoSidesAreNotTakenForOneCutCell() throws IOException {
+        assertThat(quotePlacesLevels("bids,asks,note", "99:1 98:2,101:3,morning")).containsExactly(true);
+        assertThat(quotePlacesLevels("bids,asks,window_ms", "99:1 98:2,101:3")).containsExactly(true);
+        assertThatThrownBy(() -> quotePlacesLevels("bids,asks,note", "99:1,101:3,5"))
+                .hasMessageContaining("'101:3,5' could be one cell or two");
+    }
+
+    private List<Boolean> quotePlacesLevels(String headings, String cells) throws IOException {
+        List<Boolean> read = new ArrayList<>();
+        OrderFile.read(
+                file(OrderFile.COLUMNS + "," + headings + "\n0,1,quote,1,BTC-USD,,,,,,," + cells + "\n"),
+                LISTING,
+                row -> read.add(row.request.placesLevels()));
+        return read;
+    }
+
     private List<String> orders(String rows) throws IOException {
         List<String> read = new ArrayList<>();
         OrderFile.read(

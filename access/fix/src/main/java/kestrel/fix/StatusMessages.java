@@ -3,10 +3,12 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityTradingStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Notice;
@@ -16,9 +18,11 @@ final class StatusMessages {
     static final String GAP = "gap";
     static final String GAP_CLOSED = "gap_closed";
     static final String CURSOR_EXPIRED = "cursor_expired";
+    static final String PHASES_MISSED = "phases_missed";
 
-    /** The pairs whose books this connection has been told are collecting orders. */
-    private final BitSet collecting = new BitSet();
+    // By pair, the last that this connection was told. They come by different logs, so either may be the later.
+    private final Map<Integer, Notice.PairChanged> lastTerms = new HashMap<>();
+    private final Map<Integer, Notice.PhaseChanged> lastPhase = new HashMap<>();
 
     static PlainMessage news(String headline, String text) {
         return withText(new PlainMessage(FIX44MsgTypes.News), headline, text);
@@ -54,7 +58,10 @@ final class StatusMessages {
                 .put(FIX44Tags.Symbol, pair.name())
                 .put(FIX44Tags.UnsolicitedIndicator, 'Y');
         String text = Words.of(changed.change());
-        if (!mayBePaused(changed)) {
+        lastTerms.put(pair.id(), changed);
+        if (isPausedSince(changed)) {
+            message.put(FIX44Tags.SecurityTradingStatus, (long) statusOf(Phase.BREAKER.shown(pair.state())));
+        } else if (!mayBePaused(changed)) {
             boolean reopened = changed.change() == Notice.Change.STATE && pair.state() == PairState.OPEN;
             message.put(FIX44Tags.SecurityTradingStatus, (long)
                     (reopened ? SecurityTradingStatusValues.Resume : statusOf(pair.state())));
@@ -66,20 +73,36 @@ final class StatusMessages {
                         text + " maker_fee_bps=" + pair.makerFeeBps() + " taker_fee_bps=" + pair.takerFeeBps());
     }
 
+    /** An earlier halt may have been told after the pause's own notice. */
+    private boolean isPausedSince(Notice.PairChanged changed) {
+        Notice.PhaseChanged phase = lastPhase.get(changed.pair().id());
+        return changed.change() == Notice.Change.STATE && mayBePaused(changed) && phase != null
+                && phase.change().kind() == PhaseChange.Kind.BREAKER && phase.timeMicros() >= changed.timeMicros();
+    }
+
+    /** Whether the session may have been told of a later halt, which an old change of phase must not take back. */
+    private boolean isHaltedSince(Notice.PhaseChanged changed, Markets markets) {
+        Notice.PairChanged told = lastTerms.get(changed.change().pair());
+        Pair terms = told == null ? markets.pair(changed.change().pair()) : told.pair();
+        return (told == null || told.timeMicros() >= changed.timeMicros())
+                && statusOf(terms.state()) == SecurityTradingStatusValues.TradingHalt;
+    }
+
     /** A pair's terms do not show a pause. Where there may be one, only its shard's notices say whether it trades. */
     private boolean mayBePaused(Notice.PairChanged changed) {
         Pair pair = changed.pair();
+        Notice.PhaseChanged phase = lastPhase.get(pair.id());
         boolean keepsItsPhase = changed.change() == Notice.Change.FEES || changed.change() == Notice.Change.TERMS;
         return (pair.state() == PairState.OPEN || pair.state() == PairState.POST_ONLY)
                 && pair.protection().breaker().isOn()
-                && (keepsItsPhase || collecting.get(pair.id()));
+                && (keepsItsPhase || (phase != null && phase.change().kind() != PhaseChange.Kind.UNCROSS));
     }
 
     private PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
         PhaseChange change = changed.change();
         int pair = change.pair();
         if (change.kind() != PhaseChange.Kind.REFERENCE) {
-            collecting.set(pair, change.kind() != PhaseChange.Kind.UNCROSS);
+            lastPhase.put(pair, changed);
         }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
@@ -90,6 +113,9 @@ final class StatusMessages {
                         ? SecurityTradingStatusValues.PreOpen
                         : SecurityTradingStatusValues.Resume;
         };
+        if (change.kind() != PhaseChange.Kind.REFERENCE && isHaltedSince(changed, markets)) {
+            status = SecurityTradingStatusValues.TradingHalt;
+        }
         return new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, markets.pair(pair).name())
                 .put(FIX44Tags.UnsolicitedIndicator, 'Y')

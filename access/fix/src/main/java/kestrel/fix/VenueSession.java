@@ -260,7 +260,7 @@ final class VenueSession implements ReportListener {
         }
     }
 
-    /** The logs hold nothing for an idle session, which is spared the search. */
+    /** The logs hold no report for an idle session, which is spared the search. */
     @Override
     public boolean onGap(Gap gap) {
         if (onOpen != null && store.isIdle()) {
@@ -340,10 +340,18 @@ final class VenueSession implements ReportListener {
         fresh.prepare(store, () -> {
             if (store.cursor() != null && !store.isIdle()) {
                 tellOfLostReports();
+            } else if (store.cursor() != null && hasBreakers()) {
+                store.send(StatusMessages.news(
+                        StatusMessages.PHASES_MISSED, "pauses may have begun or ended since the last session; ask for the pairs' status"));
             }
             fresh.apply(store);
             sequel.run();
         });
+    }
+
+    /** Every other change of phase follows an operator's change of state, which is told in any case. */
+    private boolean hasBreakers() {
+        return context.markets().listing().pairs().stream().anyMatch(pair -> pair.protection().breaker().isOn());
     }
 
     /** A gap is never silent. */

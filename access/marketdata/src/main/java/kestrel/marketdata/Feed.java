@@ -1,8 +1,11 @@
 package kestrel.marketdata;
 
 import java.util.ArrayDeque;
+import kestrel.protocol.Reason;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
+import kestrel.protocol.market.PairNews;
+import kestrel.protocol.market.Reversal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ public final class Feed implements AutoCloseable {
     private final Queues queues;
     private ArrayDeque<Queues.Shared> queue = new ArrayDeque<>(FEW_QUEUED);
     private boolean hasGrown;
+    /** A new depth stands in for lost updates, but not for news or reversals. */
+    private boolean hasLostNews;
+
     private long unreadSinceRound;
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;
@@ -60,6 +66,8 @@ public final class Feed implements AutoCloseable {
         synchronized (this) {
             if (failure != null) {
                 throw failure;
+            } else if (hasLostNews && state != State.CLOSED) {
+                throw missedNews();
             }
             item = take();
             unreadSinceRound = queues.round();
@@ -137,11 +145,11 @@ public final class Feed implements AutoCloseable {
                 state = State.FLOWING;
                 clear();
             }
-            if (state != State.FLOWING) {
-                return;
-            }
             if (queue.size() == MAX_QUEUED) {
                 drop();
+            }
+            if (state != State.FLOWING) {
+                lose(shared.item);
                 return;
             }
             if (queue.isEmpty()) {
@@ -173,7 +181,15 @@ public final class Feed implements AutoCloseable {
 
     private void clear() {
         while (!queue.isEmpty()) {
-            take();
+            lose(take());
         }
+    }
+
+    private void lose(@Nullable Item item) {
+        hasLostNews |= item instanceof PairNews || item instanceof Reversal;
+    }
+
+    static MarketDataException missedNews() {
+        return new MarketDataException(Reason.NOT_READY, "the feed may have missed news or reversals; subscribe again");
     }
 }

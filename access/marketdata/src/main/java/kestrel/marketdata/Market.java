@@ -12,11 +12,13 @@ import kestrel.matching.PriceLevels;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Trade;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.market.Auction;
 import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Update;
 import kestrel.state.RecordTable;
@@ -51,6 +53,7 @@ final class Market {
     record Heading(long timeMicros, long history, PairState state, long nowNanos) {}
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
+    private PairState toldState = PairState.OPEN;
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
@@ -65,6 +68,26 @@ final class Market {
     void offer(Item item) {
         Queues.Shared shared = new Queues.Shared(item);
         feeds.forEach(feed -> feed.offer(shared));
+    }
+
+    /** The state is the one that a depth would have now. If the change ends a pause, its uncross follows as news of its own. */
+    void tell(Notice.PairChanged notice) {
+        toldState = auction.phase().shown(notice.pair().state());
+        offer(new PairNews(seq, new Notice.PairChanged(notice.timeMicros(), notice.change(), notice.pair().withState(toldState))));
+    }
+
+    /** For when no news of pairs can come. */
+    void tellState(Heading heading) {
+        if (told.phase().shown(heading.state) != toldState) {
+            tell(told, heading);
+        }
+    }
+
+    private void tell(Auction now, Heading heading) {
+        told = now;
+        toldState = now.phase().shown(heading.state);
+        top = null;
+        offer(new AuctionNews(pair, seq, heading.timeMicros, toldState, now));
     }
 
     void startAt(BookPage.Sequence last) {
@@ -130,9 +153,7 @@ final class Market {
     boolean tellAuction(Heading heading) {
         Auction now = auction.now(heading.nowNanos);
         if (!now.equals(told)) {
-            told = now;
-            top = null;
-            offer(new AuctionNews(pair, seq, heading.timeMicros, now.phase().shown(heading.state), now));
+            tell(now, heading);
         }
         return !auction.isBehind();
     }
@@ -141,6 +162,9 @@ final class Market {
     void start(Feed feed, Heading heading) {
         // So that all subscribers have had the same.
         tellAuction(heading);
+        if (feeds.isEmpty()) {
+            toldState = told.phase().shown(heading.state);
+        }
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
         if (rest == null) {

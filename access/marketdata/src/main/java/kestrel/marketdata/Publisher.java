@@ -32,7 +32,6 @@ import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReversedFill;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.market.Depth;
-import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Reversal;
 import kestrel.protocol.operate.ListingRules;
@@ -116,6 +115,7 @@ final class Publisher implements Agent {
     private List<Pair> pairs = List.of();
     private long version = -1;
     private long laneDueNanos;
+    private long statesDueNanos;
     private @Nullable LaneFollower lane;
 
     Publisher(
@@ -208,6 +208,7 @@ final class Publisher implements Agent {
         for (Shard shard : shards.values()) {
             due = Math.min(due, serve(shard, requireNonNull(lane), nowNanos));
         }
+        tellStatesWithoutLane(nowNanos);
         queues.trim(placed.keySet(), maxQueuedBytes);
         shards.values().removeIf(shard -> closeIfUnused(shard, nowNanos));
         while (booksBytes() > maxBooksBytes) {
@@ -217,6 +218,21 @@ final class Publisher implements Agent {
             onIdle.run();
         }
         return Math.min(Math.min(due, upstreams.step(nowNanos)), mesh.step(nowNanos));
+    }
+
+    /** While the lane is away, only the venue shows that a pair has been halted or opened. */
+    private void tellStatesWithoutLane(long nowNanos) {
+        boolean isAway = lane != null && !lane.isCurrent();
+        if (isAway && nowNanos < statesDueNanos) {
+            return;
+        }
+        statesDueNanos = nowNanos + LANE_PATIENCE_NANOS;
+        if (isAway) {
+            placed.forEach((feed, shard) -> {
+                Mirror mirror = shard.follower.mirror;
+                mirror.market(feed.pair).tellState(heading(mirror, feed.pair));
+            });
+        }
     }
 
     private void place() {
@@ -323,15 +339,7 @@ final class Publisher implements Agent {
     /** Returns false if it must wait. */
     private static boolean publish(LaneEvent event, Mirror mirror) {
         if (event instanceof Notice.PairChanged notice) {
-            Market market = mirror.market(notice.pair().id());
-            // A move to any state ends a pause, but other news leaves the pair in it.
-            Pair terms = notice.change() == Notice.Change.STATE
-                    ? notice.pair()
-                    : notice.pair()
-                            .withState(
-                                    market.auction.phase().shown(notice.pair().state()));
-            market.offer(
-                    new PairNews(market.seq(), new Notice.PairChanged(notice.timeMicros(), notice.change(), terms)));
+            mirror.market(notice.pair().id()).tell(notice);
         } else if (event
                 instanceof ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _, long bookedMicros, var _)) {
             Market market = mirror.market(fill.pair());
@@ -407,8 +415,7 @@ final class Publisher implements Agent {
     private void endFeeds(Set<Feed> feeds) {
         for (Feed feed : List.copyOf(feeds)) {
             stop(feed);
-            feed.fail(new MarketDataException(
-                    Reason.NOT_READY, "the gateway may have missed news of the pairs; subscribe again"));
+            feed.fail(Feed.missedNews());
         }
     }
 

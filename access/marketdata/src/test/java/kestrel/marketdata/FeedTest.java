@@ -1,6 +1,7 @@
 package kestrel.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +9,24 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.matching.PriceLevels;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Side;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.market.Auction;
+import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Update;
 import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
+    private static final Notice.PairChanged OPENED = new Notice.PairChanged(1, Notice.Change.STATE, new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0));
+
     private final Market market = new Market(0, new PriceLevels(new Memory()));
     private final Queues queues = new Queues();
     private final List<Feed> restarts = new ArrayList<>();
@@ -45,6 +53,45 @@ class FeedTest {
         market.start(late, new Market.Heading(0, 0, PairState.HALTED, 0));
 
         assertThat(late.poll()).isEqualTo(new Depth(0, 0, 0, List.of(), List.of(), 0, PairState.HALTED, Auction.NONE));
+    }
+
+    @Test
+    void newsThatComesAfterThePauseHasResumedDoesNotCallThePairOpen() {
+        market.auction.startAt(Phase.BREAKER, 9, 100);
+        Feed feed = started();
+
+        market.tell(OPENED);
+
+        assertThat(feed.poll()).isInstanceOfSatisfying(PairNews.class, news -> assertThat(news.notice().pair().state()).isEqualTo(PairState.AUCTION));
+    }
+
+    @Test
+    void aStateOfWhichNoNewsComesIsToldOnce() {
+        Feed feed = started();
+
+        market.tellState(at(1));
+        market.tellState(new Market.Heading(2, 0, PairState.HALTED, 0));
+        market.tellState(new Market.Heading(3, 0, PairState.HALTED, 0));
+
+        assertThat(feed.poll()).isEqualTo(new AuctionNews(0, 0, 2, PairState.HALTED, Auction.NONE));
+        assertThat(feed.poll()).isNull();
+    }
+
+    @Test
+    void aSlowSubscriberThatLosesNewsIsTold() {
+        Feed feed = started();
+
+        market.tell(OPENED);
+        feed.drop();
+
+        assertThatThrownBy(feed::poll).isInstanceOf(MarketDataException.class).hasMessageContaining("missed");
+    }
+
+    private Feed started() {
+        Feed feed = new Feed(0, () -> {}, source, queues);
+        market.start(feed, at(0));
+        assertThat(feed.poll()).isInstanceOf(Depth.class);
+        return feed;
     }
 
     @Test

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
+import kestrel.protocol.Breaker;
+import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.Test;
 
 /** Sessions that stay away for longer than the shard logs last. */
@@ -185,6 +188,16 @@ class FixGapTest extends FixScene {
 
         assertThat(labelsOf(1)).hasSize(1);
         assertThat(labelsOf(2)).isEmpty();
+    }
+
+    @Test
+    void aSessionWithNoOrderHearsThatItMayHaveMissedAPause() {
+        ask(client -> client.operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 60_000, 60_000)))));
+        ann.sync();
+        ann.logOut();
+        outlastLogs();
+
+        ann.logOn(0, "").expectOnly("35=B|148=phases_missed");
     }
 
     private void outlastLogs() {

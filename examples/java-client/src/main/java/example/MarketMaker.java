@@ -61,7 +61,8 @@ public final class MarketMaker {
         try (BlockingClient client = BlockingClient.connect(options, PATIENCE, MarketMaker::onReport);
                 MarketFeed feed = MarketFeed.open(options, endpoints, List.of(args[1]), PATIENCE)) {
             int pair = client.markets().pair(args[1]).id();
-            client.cancelOnDisconnect(account, 1, Duration.ofSeconds(2));
+            // The maker of another pair must not keep this one's timer running.
+            client.cancelOnDisconnect(account, pair, Duration.ofSeconds(2));
             new MarketMaker(client, account, pair, client.markets().lots(pair, args[3]))
                     .run(feed, client.markets().ticks(pair, args[2]));
         }

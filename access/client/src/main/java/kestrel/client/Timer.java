@@ -87,7 +87,7 @@ final class Timer {
         });
     }
 
-    /** For when the session has stopped it by generation. */
+    /** For when the session has started or stopped it by generation, and so looks after it. */
     void release() {
         renewedMillis = 0;
         guards = false;

@@ -82,7 +82,7 @@ final class Timers {
                 .answer()
                 .thenApply(after -> {
                     Timer timer = timers.get(new Id(account, name));
-                    if (timer != null && step == Step.STOP && after.applied()) {
+                    if (timer != null && step != Step.RENEW && after.applied()) {
                         timer.release();
                     }
                     return after;

@@ -23,6 +23,8 @@ final class CancelOnDisconnect {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
+    private static final Duration ROOM_RETRY_DELAY = Duration.ofMillis(500);
+
     private record Waiter(long account, Consumer<@Nullable Reason> sequel) {}
 
     private final VenueSession venue;
@@ -37,6 +39,10 @@ final class CancelOnDisconnect {
     /** And those whose partition has kept an order waiting in vain. */
     private final Set<Long> overdue = new HashSet<>();
 
+    /** Those with orders from before, whose timers have found no room. */
+    private final SequencedSet<Long> crowdedOut = new LinkedHashSet<>();
+
+    private boolean seekingRoom;
     private boolean retrying;
     private @Nullable Waiter waiter;
 
@@ -55,6 +61,8 @@ final class CancelOnDisconnect {
         armed.clear();
         arming.clear();
         limited.clear();
+        crowdedOut.clear();
+        seekingRoom = false;
         retrying = false;
         Set<Long> accounts = orders.guardedAccounts();
         accounts.addAll(logon.cancelGrace().isZero() ? Set.of() : store.accountsInUse());
@@ -121,13 +129,37 @@ final class CancelOnDisconnect {
         limited.remove(account);
         if (denial == null) {
             armed.add(account);
+            crowdedOut.remove(account);
         } else {
             orders.setGuarded(account, false);
-            if (waiter == null || waiter.account != account) {
+            if ((waiter == null || waiter.account != account) && !crowdedOut.contains(account)) {
                 store.send(StatusMessages.news("no_timer", "account=" + account + " reason=" + Words.of(denial)));
+                if (denial == Reason.AT_CAPACITY) {
+                    crowdedOut.add(account);
+                    seekRoom();
+                }
             }
         }
         release(account, denial);
+    }
+
+    /** One at a time, since each try counts toward the key's rate. */
+    private void seekRoom() {
+        if (seekingRoom || crowdedOut.isEmpty()) {
+            return;
+        }
+        seekingRoom = true;
+        venue.then(venue.pause(ROOM_RETRY_DELAY), _ -> {
+            seekingRoom = false;
+            if (!crowdedOut.isEmpty()) {
+                long account = crowdedOut.getFirst();
+                crowdedOut.addLast(account);
+                if (!arming.contains(account)) {
+                    begin(account);
+                }
+                seekRoom();
+            }
+        });
     }
 
     private void retryNext() {

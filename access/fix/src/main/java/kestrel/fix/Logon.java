@@ -56,6 +56,11 @@ record Logon(
         if (message.flag(FIX44Tags.TestMessageIndicator)) {
             throw new Refused("TestMessageIndicator must be N: the venue acts on every order");
         }
+        for (int index = 0; index < message.count(); index++) {
+            if (Kestrel.isMisplaced(message.tagAt(index), message.type())) {
+                throw new Refused("tag " + message.tagAt(index) + " has no effect on a Logon");
+            }
+        }
         if (message.has(FIX44Tags.MaxMessageSize)) {
             message.number(FIX44Tags.MaxMessageSize, Framer.MAX_BODY_BYTES, Long.MAX_VALUE);
         }

@@ -13,7 +13,7 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.OpenOrder;
 
 /**
- * The pairs that a session has ever quoted for each account, whether the ladder there is its own, and whether any of that stands or is
+ * The pairs that a session has quoted for each account, whether the ladder there is its own, and whether any of that stands or is
  * on its way. Kept on its tape.
  */
 final class QuotedPairs {
@@ -52,6 +52,7 @@ final class QuotedPairs {
     private final NavigableMap<Key, Quoted> pairs =
             new TreeMap<>(Comparator.comparingLong(Key::account).thenComparingInt(Key::pair));
     private long acceptances;
+    private boolean mayHaveUnused = true;
 
     QuotedPairs(Tape tape) {
         this.tape = tape;
@@ -59,6 +60,11 @@ final class QuotedPairs {
 
     /** Goes before a quote that places levels is sent. Returns false if there is no room. */
     boolean add(Request quote) {
+        if (pairs.size() >= MAX_PAIRS && mayHaveUnused && !has(quote.account, quote.pair)) {
+            // The tape forgets them at its next restatement.
+            pairs.values().removeIf(quoted -> !quoted.isInUse());
+            mayHaveUnused = false;
+        }
         if (pairs.size() < MAX_PAIRS) {
             pairs.computeIfAbsent(new Key(quote.account, quote.pair), _ -> new Quoted());
         }
@@ -202,6 +208,7 @@ final class QuotedPairs {
         if (quoted != null) {
             Stored before = quoted.stored();
             change.accept(quoted);
+            mayHaveUnused |= !quoted.isInUse();
             if (!before.equals(quoted.stored())) {
                 write(key, quoted.stored());
             }

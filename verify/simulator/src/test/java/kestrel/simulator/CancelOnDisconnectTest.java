@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
@@ -16,6 +17,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.AccountCall.Timer.Step;
 import kestrel.simworld.Host;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,36 @@ class CancelOnDisconnectTest extends FixScene {
         assertThat(program.send(order(1, 4))).isEmpty();
         program.host.kill();
         run(2000);
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void aLogonsTimerThatFoundNoRoomStartsOnceThereIsSome() {
+        ann.send(buy("old", 1, 1, 10)).expect("150=0");
+        ann.logOut();
+        ask(client -> CompletableFuture.allOf(LongStream.range(0, 4096)
+                .mapToObj(name -> client.cancelAfter(2, name, Duration.ofHours(1)))
+                .toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true));
+        ann.logOn(0, "|9001=500").expect("148=no_timer");
+        run(2000);
+        ask(client -> client.cancelAfter(2, 0, Duration.ZERO));
+        run(2000);
+
+        assertThat(ann.sync()).isEmpty();
+        ann.hangUp();
+        run(2000);
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void aTimerThatTheFirmStartsItselfIsNoLongerRenewedForIt() {
+        ask(client -> client.cancelOnDisconnect(1, 0, GRACE));
+        fromDesk(order(1, 1));
+        long generation = ask(client -> client.timer(Step.RENEW, 1, 0, 0, 0)).generation();
+
+        assertThat(ask(client -> client.timer(Step.START, 1, 0, generation, 1000)).applied()).isTrue();
+        run(3000);
+
         assertThat(labelsOf(1)).isEmpty();
     }
 

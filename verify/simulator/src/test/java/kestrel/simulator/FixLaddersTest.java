@@ -128,6 +128,15 @@ class FixLaddersTest extends FixScene {
         ann.logOn(1, "").send(cancel("late", "7", 1)).expectOnly("35=9|39=4");
     }
 
+    @Test
+    void aFragmentAndTheVenuesTagsInTheWrongPlaceAreRejected() {
+        ann.send(quote(1, 1, 10).replace("304=1", "304=2")).expectOnly("35=3|371=304");
+        ann.send(buy("a", 1, 1, 5) + "|9004=2|9005=1000").expectOnly("35=3|371=9004");
+        ann.send(massCancel("all") + "|9002=1").expectOnly("35=3|371=9002");
+
+        assertThat(labelsOf(1)).isEmpty();
+    }
+
     /** The ladders are pulled, filled, cancelled, replaced and never placed. Half of a sixth stands. */
     private void quoteAndLeaveFiveAccounts() {
         ann.send(quote(1, 1, 10)).send(pull(2, 1)).send(quote(1, 2, 20)).send(quote(1, 3, 10));

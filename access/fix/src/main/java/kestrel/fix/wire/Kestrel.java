@@ -1,5 +1,7 @@
 package kestrel.fix.wire;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+
 /** The names and tags that are this venue's own. Only clients send the tags, so a stock dictionary fits every reply. */
 public final class Kestrel {
     public static final String TRADING_COMP_ID = "KESTREL";
@@ -32,4 +34,14 @@ public final class Kestrel {
     public static final String SYNC_PREFIX = "sync";
 
     private Kestrel() {}
+
+    /** Whether it is one of the venue's tags, in a type of message where it would have no effect. */
+    public static boolean isMisplaced(int tag, int type) {
+        return switch (tag) {
+            case CANCEL_ON_DISCONNECT, ACCOUNTS -> type != FIX44MsgTypes.Logon;
+            case SELF_TRADE -> type != FIX44MsgTypes.NewOrderSingle;
+            case PROTECTION_QUANTITY, PROTECTION_WINDOW, PROTECTION_VALUE -> type != FIX44MsgTypes.MassQuote;
+            default -> false;
+        };
+    }
 }

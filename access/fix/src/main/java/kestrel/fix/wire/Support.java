@@ -163,19 +163,10 @@ public final class Support {
     /** For a message that the {@link Validator} has passed. Throws {@link InvalidField} for the first field that cannot be honoured. */
     public static void check(Fields message) {
         switch (message.type()) {
-            case FIX44MsgTypes.NewOrderSingle -> checkOrder(message);
-            case FIX44MsgTypes.OrderCancelReplaceRequest -> {
-                checkOrder(message);
-                // The order keeps its choice, which the venue cannot compare.
-                forbid(message, Kestrel.SELF_TRADE);
-            }
+            case FIX44MsgTypes.NewOrderSingle, FIX44MsgTypes.OrderCancelReplaceRequest -> ORDER.checkAll(message);
             // An id names the order, and what an engine repeats of its terms changes nothing. A condition would.
             case FIX44MsgTypes.OrderCancelRequest -> forbid(message, FIX44Tags.OrigOrdModTime);
-            case FIX44MsgTypes.MassQuote, FIX44MsgTypes.QuoteCancel -> {
-                QUOTES.checkAll(message);
-                forbid(message, Kestrel.SELF_TRADE);
-                forbid(message, Kestrel.CANCEL_ON_DISCONNECT);
-            }
+            case FIX44MsgTypes.MassQuote, FIX44MsgTypes.QuoteCancel -> QUOTES.checkAll(message);
             case FIX44MsgTypes.OrderMassCancelRequest -> {
                 MASS_CANCEL.checkAll(message);
                 if ("7".contentEquals(message.asSent(FIX44Tags.MassCancelRequestType))
@@ -198,11 +189,6 @@ public final class Support {
         return symbol.equals(NO_SYMBOL) ? "" : symbol;
     }
 
-    private static void checkOrder(Fields message) {
-        ORDER.checkAll(message);
-        forbid(message, Kestrel.CANCEL_ON_DISCONNECT);
-    }
-
     private static void forbid(Fields message, int tag) {
         if (message.has(tag)) {
             throw new InvalidField(tag, Fault.VALUE);
@@ -212,6 +198,9 @@ public final class Support {
     private void checkAll(Fields message) {
         for (int index = 0; index < message.count(); index++) {
             int tag = message.tagAt(index);
+            if (Kestrel.isMisplaced(tag, message.type()) || (tag == FIX44Tags.TotNoQuoteEntries && isOfFragment(index, message))) {
+                throw new InvalidField(tag, Fault.VALUE);
+            }
             Dictionary.Field field = anyValue.get(tag) ? null : Dictionary.FIX_44.field(tag);
             if (field != null
                     && !valuesOf(index, field, message)
@@ -227,6 +216,15 @@ public final class Support {
         return tag == FIX44Tags.SecurityID
                 ? List.of(symbolFor(index, message))
                 : someValues.getOrDefault(tag, field.countsGroup() ? NO_ENTRIES : List.of());
+    }
+
+    /** Whether the set has fewer entries than this total. Each fragment would replace the whole ladder. */
+    private static boolean isOfFragment(int totalIndex, Fields message) {
+        int entries = 0;
+        for (int index = totalIndex; index < message.count() && message.tagAt(index) != FIX44Tags.QuoteSetID; index++) {
+            entries += message.tagAt(index) == FIX44Tags.QuoteEntryID ? 1 : 0;
+        }
+        return Fields.parse(message.valueAt(totalIndex).toString()) > entries;
     }
 
     /** In a group's entry, Symbol comes before SecurityID. */

@@ -2,7 +2,6 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import kestrel.protocol.PairState;
 import kestrel.protocol.operate.SetPairState;
@@ -12,9 +11,9 @@ import org.junit.jupiter.api.Test;
 class FixStatusTest extends FixScene {
     @Test
     void aLateUncrossDoesNotTakeBackAHalt() {
-        cluster.holders("shard-0").forEach(twin -> world.network().cut(twin.host, gateway(0).host));
+        cluster.holders("shard-1").forEach(twin -> world.network().cut(twin.host, gateway(0).host));
         for (PairState state : List.of(PairState.AUCTION, PairState.OPEN, PairState.HALTED)) {
-            ask(client -> client.operate(new SetPairState(0, state)));
+            ask(client -> client.operate(new SetPairState(1, state)));
         }
         run(100);
         world.network().healAll();

@@ -238,9 +238,15 @@ public final class BlockingClient implements AutoCloseable {
         close();
     }
 
-    /** Throws what the listener threw, if it did. */
+    /** Fails the calls that wait, each saying whether it is in doubt. Throws what the listener threw, if it did. */
     @Override
     public void close() {
+        if (isOwnThread()) {
+            driver.client.close();
+        } else {
+            CompletableFuture<Void> closed = CompletableFuture.runAsync(driver.client::close, loop::post);
+            CompletableFuture.anyOf(closed, loop.ended().toCompletableFuture()).handle((_, _) -> true).join();
+        }
         loop.close();
     }
 

@@ -168,8 +168,8 @@ public final class Client implements Agent {
     /**
      * Copies a request, to be sent until it has an answer. The tag comes back with that answer and with its events.
      *
-     * @return false, having done nothing, if the client is not ready, if its window is full, or for a new order while the
-     *     account's first {@link #cancelOnDisconnect} is under way
+     * @return false, having done nothing, if the client is not ready, if its window is full, while it attaches to a new partition
+     *     that has the account, or for a new order while the account's first {@link #cancelOnDisconnect} is under way
      */
     public boolean offer(Request request, long tag) {
         return offer(request, tag, request.resent);
@@ -204,6 +204,13 @@ public final class Client implements Agent {
         }
         wake();
         return true;
+    }
+
+    /** For the venue's own doors, which refuse what {@link #offer} does not take. */
+    public Reason whyNotTaken(Request request) {
+        return ready && !attachments.get(markets().listing().partitionOf(request.account)).isStarted()
+                ? Reason.SHARD_RECOVERING
+                : Reason.OVERLOADED;
     }
 
     /** Requests that wait for an answer or, if the client gets their account's reports, for a first matching event. */

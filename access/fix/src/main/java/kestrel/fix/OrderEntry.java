@@ -453,7 +453,7 @@ final class OrderEntry {
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
             onUnsent(ticket, next, Reason.SHARD_RECOVERING);
         } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
-            onUnsent(ticket, next, Reason.OVERLOADED);
+            onUnsent(ticket, next, venue.client().whyNotTaken(next));
         }
     }
 

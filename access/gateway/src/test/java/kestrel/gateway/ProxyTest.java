@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import kestrel.client.Proxy;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.client.Accounts;
@@ -195,6 +196,17 @@ class ProxyTest {
         later.send(buy(2, 1, 0));
         later.finish();
         assertThat(later.story()).contains("1 accepted");
+    }
+
+    @Test
+    void aRequestThatMeetsTheAttachToANewPartitionIsNotCalledOverloaded() {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        rig.backends[0].repliesHeld = true;
+        rig.venue.split();
+        rig.run(50);
+
+        assertThat(user.offer(buy(2, 1, 0))).isFalse();
+        assertThat(user.client.whyNotTaken(buy(2, 1, 0))).isEqualTo(Reason.SHARD_RECOVERING);
     }
 
     private void fireWhileTimersAreSlow() {

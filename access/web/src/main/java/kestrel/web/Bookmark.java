@@ -33,8 +33,8 @@ record Bookmark(long history, List<Long> positions, long sinceStamp) {
         String text = fields.text(field);
         Bookmark read = parse(text.split("-", -1));
         // Before the signature, since a restore changes the secret.
-        if (read != null && read.history != history) {
-            throw new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(read.history, history));
+        if (read != null) {
+            requireHistory(read.history, history);
         }
         if (read == null
                 || !MessageDigest.isEqual(
@@ -42,6 +42,12 @@ record Bookmark(long history, List<Long> positions, long sinceStamp) {
             throw HttpError.malformed("the " + field.word + " is damaged, or is not from this venue");
         }
         return new Bookmark(history, read.positions, Math.max(sinceStamp, read.sinceStamp));
+    }
+
+    static void requireHistory(long ofPlace, long present) {
+        if (ofPlace != present) {
+            throw new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(ofPlace, present));
+        }
     }
 
     Search resume(Search search) {

@@ -88,14 +88,14 @@ final class Calls {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.fills(account, limit, readMark(fields))
-                                .thenApply(page -> fills(account, page.rows(), text(page.next()))));
+                        asked -> asked.fills(account, limit, readMark(fields, asked.markets()))
+                                .thenApply(page -> fills(account, page.rows(), text(page.next(), asked.markets()))));
             }
             case CLOSED_ORDERS -> {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.closedOrders(account, pair, limit, readMark(fields))
+                        asked -> asked.closedOrders(account, pair, limit, readMark(fields, asked.markets()))
                                 .thenApply(page -> closedOrders(account, page)));
             }
             case CANCEL_AFTER -> TimerCalls.make(AccountCall.Timer.Step.START, fields, client.get(), defaultTimer);
@@ -212,25 +212,28 @@ final class Calls {
                 out.number("missing_before_us", page.missingBeforeMicros());
             }
             if (page.next() != null) {
-                out.text("next_page", text(page.next()));
+                out.text("next_page", text(page.next(), markets));
             }
         };
     }
 
-    private static String text(@Nullable FillsMark mark) {
-        return mark == null ? "" : mark.stamp() + "-" + mark.skipped();
+    private static String text(@Nullable FillsMark mark, Markets markets) {
+        return mark == null ? "" : mark.stamp() + "-" + mark.skipped() + "-" + markets.listing().history();
     }
 
-    private static FillsMark readMark(Fields fields) {
+    private static FillsMark readMark(Fields fields, Markets markets) {
         if (!fields.has(Field.PAGE)) {
             return FillsMark.NEWEST;
         }
         String page = fields.text(Field.PAGE);
-        if (!page.matches("[0-9]{1,18}-[0-9]{1,9}")) {
+        if (!page.matches("[0-9]{1,18}-[0-9]{1,9}(-[0-9]{1,18})?")) {
             throw HttpError.malformed("the page is not the next_page of a list of fills");
         }
-        int dash = page.indexOf('-');
-        return new FillsMark(Long.parseLong(page, 0, dash, 10), Integer.parseInt(page, dash + 1, page.length(), 10));
+        String[] parts = page.split("-", -1);
+        if (parts.length > 2) {
+            Bookmark.requireHistory(Long.parseLong(parts[2]), markets.listing().history());
+        }
+        return new FillsMark(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
     }
 
     /** {@code nextPage} is empty if there are no more. */

@@ -96,11 +96,11 @@ final class KeySession implements ReportListener {
         }
     }
 
-    /** Too many of the key's requests are waiting. The exchange may have others, which are not refused. */
-    private static void refuse(Asked asked) {
+    /** The exchange may have other requests, which are not refused. */
+    private void refuse(Asked asked) {
         Report refusal = new Report()
                 .start(Event.REFUSED, asked.request.account, asked.request.clientOrderId, asked.request.pair);
-        refusal.reason = Reason.OVERLOADED;
+        refusal.reason = client.whyNotTaken(asked.request);
         asked.onAnswer.accept(refusal);
     }
 

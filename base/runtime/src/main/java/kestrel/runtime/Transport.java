@@ -69,7 +69,7 @@ public enum Transport {
 
     IoHandlerFactory handlers() {
         return this == EPOLL
-                ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
+                ? executor -> new StayingInEpoll(EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE).newHandler(executor))
                 : NioIoHandler.newFactory();
     }
 

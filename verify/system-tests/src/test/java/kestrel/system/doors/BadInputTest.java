@@ -161,6 +161,15 @@ class BadInputTest {
     }
 
     @Test
+    void aPageOfAnotherHistoryIsNotContinued() throws IOException {
+        for (String list : List.of("fills", "orders/closed")) {
+            try (Socket socket = send("GET /v1/" + list + "?account=2&page=1-0-77 HTTP/1.0\r\n" + key + "\r\n")) {
+                assertThat(statuses(socket)).containsExactly(410);
+            }
+        }
+    }
+
+    @Test
     void aTextFrameThatIsNotUtf8EndsItsStream() throws IOException {
         try (Socket socket = upgrade()) {
             String text = Jsons.quote("{'op':'key','id':'\u00ff'}");

@@ -2,6 +2,7 @@ package kestrel.system.doors;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,10 +14,12 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.ReportListener;
@@ -112,6 +115,25 @@ class WithdrawnTrustTest {
             assertThat(answers.take()).isEqualTo("2 refused timer_fired");
             client.send(buy(account, 3, pair), 0);
             assertThat(answers.take()).as("a client that is back goes on").startsWith("3 accepted");
+        }
+    }
+
+    @Test
+    void aCallThatWaitsWhenItsClientIsClosedFailsAsTheClientsOwn() throws Exception {
+        long account = venue.newAccount();
+        Credential key = venue.issue(Key.Access.TRADE, account);
+        try (Delay network = new Delay(venue.folder().gateways().getFirst())) {
+            BlockingClient client = connect(
+                    new ClientOptions(List.of(network.address()), key.id(), key.secret()).silence(TestVenue.PATIENCE), _ -> {});
+            network.flow.acquire();
+            FutureTask<?> call = new FutureTask<>(() -> client.balances(account));
+            Thread caller = Thread.ofPlatform().start(call);
+            TestVenue.await(() -> caller.getState() == Thread.State.WAITING);
+
+            client.close();
+
+            assertThatThrownBy(call::get).hasCauseInstanceOf(ClientException.class);
+            network.flow.release();
         }
     }
 

@@ -337,8 +337,7 @@ final class Reporter {
     }
 
     private void tellRemoved(Window.@Nullable Slot massCancel) {
-        Removal why = events.request.removal;
-        report.removal = why == Removal.EXPIRY_TIMER ? Removal.EXPIRY : why;
+        report.removal = events.request.removal.asTold();
         report.own = massCancel != null;
         report.tag = massCancel == null ? 0 : massCancel.tag;
         report.firstResult = massCancel != null && massCancel.removed++ == 0;

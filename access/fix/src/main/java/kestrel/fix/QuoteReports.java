@@ -108,7 +108,7 @@ final class QuoteReports {
         if (isTold(done, isOwn)) {
             long status = !hasActed
                     ? REJECTED
-                    : outcome != Outcome.APPLIED ? REMOVED : request.isPull() ? CANCELLED : ACCEPTED;
+                    : standing > 0 ? ACCEPTED : outcome == Outcome.APPLIED && request.isPull() ? CANCELLED : REMOVED;
             tell(done, request.clientOrderId, status, Words.of(outcome), locks(request));
         } else if (hasActed && isTold(done, store.quoted.isOwn(done.account, done.pair))) {
             tell(done, 0, REMOVED, "replaced", "");

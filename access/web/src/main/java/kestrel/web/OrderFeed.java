@@ -125,6 +125,15 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         if (event.levelPrice > 0) {
             out.amount("level_price", event.levelPrice, markets.tickSize(event.pair));
         }
+        if (event.inUncross) {
+            out.flag("uncross", true);
+        }
+        if (event.trip != null) {
+            out.word("removal", event.trip);
+        }
+        if (event.kind != OrderEvent.Kind.ACCEPTED && event.order != null) {
+            Reports.writeProgress(event.order, event.pair, markets, out);
+        }
         if (event.detail != null) {
             out.word("detail", event.detail);
         }
@@ -139,11 +148,11 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         if (request.action == Action.NEW || request.action == Action.REPLACE) {
             Reports.writeTerms(request.pair, request.price, request.quantity, markets, out);
         }
-        if (request.action == Action.CANCEL || request.action == Action.REPLACE || request.action == Action.REMOVE) {
+        if (request.action == Action.CANCEL || request.action == Action.REPLACE || (request.action == Action.REMOVE && request.target >= 0)) {
             out.number("target_client_order_id", request.target);
         }
         if (request.action == Action.REMOVE) {
-            out.word("removal", request.removal);
+            out.word("removal", request.removal.asTold());
         }
         if (request.action == Action.QUOTE) {
             writeLevels(request, Side.BUY, markets, out.name("bids"));

@@ -223,7 +223,7 @@ final class Reports {
         }
     }
 
-    private static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
+    static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
         out.amount("total", order.total(), markets.lotSize(pair))
                 .amount("filled", order.filled(), markets.lotSize(pair));
         writeLabel(order.label(), out);

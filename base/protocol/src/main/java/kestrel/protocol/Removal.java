@@ -20,4 +20,9 @@ public enum Removal {
     public Outcome outcome() {
         return this == EXPIRY || this == EXPIRY_TIMER ? Outcome.EXPIRED : Outcome.CANCELLED;
     }
+
+    /** Clients know only one kind of expiry. */
+    public Removal asTold() {
+        return this == EXPIRY_TIMER ? EXPIRY : this;
+    }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import kestrel.log.Entry;
 import kestrel.protocol.ClosedOrder;
@@ -41,6 +42,9 @@ final class ClosedOrderSearch {
 
     private @Nullable OrderEvent laterReplace;
     private boolean isFull;
+    /** Where the log lacks entries that the search has yet to go back past. */
+    private final NavigableSet<Long> gaps = new TreeSet<>();
+
     /** The first stamp after what this page has passed over, or zero. */
     private long gapEnd;
 
@@ -78,6 +82,7 @@ final class ClosedOrderSearch {
     private long passOver(long position, long end) {
         lacks.add(position, log);
         long next = log.fileAfter(position).orElse(end);
+        gaps.add(position);
         if (!isFull) {
             gapEnd = Math.max(gapEnd, stampAt(next).orElse(search.toStamp()));
         }
@@ -124,6 +129,7 @@ final class ClosedOrderSearch {
         readBytes += ResultSearch.LOOK_UP_BYTES;
         findEntries(index.skip(start, new long[] {search.owner()}, orders), end);
         for (int i = positions.size() - 1; i >= 0 && !(isFull && withoutTerms.isEmpty()); i--) {
+            crossGapsAfter(positions.get(i));
             Entry entry = log.at(positions.get(i), LedgerSearch.PROBE_BYTES);
             events.of(
                             entry.stamp(),
@@ -136,6 +142,14 @@ final class ClosedOrderSearch {
         }
         if (readBytes >= Page.MAX_READ_BYTES && lacks.isEmpty()) {
             endPageAt(log.at(start, LedgerSearch.PROBE_BYTES).stamp(), true);
+        }
+    }
+
+    /** In what is missing, an order may have been replaced, or its id used again. So earlier events do not give its terms. */
+    private void crossGapsAfter(long position) {
+        if (gaps.higher(position) != null) {
+            gaps.tailSet(position).clear();
+            withoutTerms.clear();
         }
     }
 

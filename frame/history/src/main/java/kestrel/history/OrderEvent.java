@@ -3,6 +3,7 @@ package kestrel.history;
 import kestrel.protocol.Detail;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ public final class OrderEvent {
     public long fee;
     public @Nullable Outcome outcome;
     public @Nullable Detail detail;
+
+    public boolean inUncross;
+    /** The protection that pulled the level, if one did. */
+    public @Nullable Removal trip;
     /** False if it is about a request that is no order, such as a cancel. */
     public boolean isOfOrder = true;
     /** The order after the event, where the log says. */

@@ -89,8 +89,11 @@ public final class OrderEvents {
     }
 
     private void accepted(Request request) {
-        if (wantsRequest(request)) {
-            OrderEvent event = add(OrderEvent.Kind.ACCEPTED, request.account, request.clientOrderId);
+        // A removal that finds its order gone takes no number. That of a ladder has an id which no client knows.
+        boolean isRemoval = request.action == Action.REMOVE;
+        if (!(isRemoval && result.pairSeq == 0) && wantsRequest(request)) {
+            long id = isRemoval ? Math.max(0, request.clientOrderId) : request.clientOrderId;
+            OrderEvent event = add(OrderEvent.Kind.ACCEPTED, request.account, id);
             event.request = new Request().copyFrom(request);
             event.isOfOrder = request.action == Action.NEW;
             event.side = event.isOfOrder || request.action == Action.REPLACE ? request.side : null;
@@ -117,6 +120,7 @@ public final class OrderEvents {
         Request taker = result.request;
         OrderEvent event = add(OrderEvent.Kind.FILL, account, order);
         event.timeMicros = trade.timeMicros(stamp);
+        event.inUncross = trade.inUncross;
         event.side = maker ? taker.side.opposite() : taker.side;
         event.price = trade.price;
         event.quantity = trade.quantity;
@@ -140,6 +144,10 @@ public final class OrderEvents {
             event.isOfOrder = result.endsOrder();
             event.outcome = result.outcome;
             event.detail = result.detail;
+            if (result.isUnrequested() && result.trade.inUncross) {
+                event.inUncross = true;
+                event.timeMicros = result.trade.timeMicros(stamp);
+            }
             if (result.outcome == Outcome.APPLIED && result.request.action == Action.REPLACE) {
                 event.request = new Request().copyFrom(result.request);
             }
@@ -163,6 +171,7 @@ public final class OrderEvents {
                 OrderEvent event = add(kind, change.account, level.quoteId);
                 event.pair = change.pair;
                 event.pairSeq = change.pairSeq;
+                event.trip = change.trip();
                 event.side = level.side;
                 event.levelPrice = level.price;
                 event.price = level.price;

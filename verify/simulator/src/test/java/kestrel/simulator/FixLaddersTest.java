@@ -137,6 +137,13 @@ class FixLaddersTest extends FixScene {
         assertThat(labelsOf(1)).isEmpty();
     }
 
+    @Test
+    void aLadderWhoseLevelsWereAllLeftOutIsNotSaidToStand() {
+        fromDesk(new Request().limit(2, 1, 0, Side.SELL, TimeInForce.GTC, 9, 1));
+
+        assertThat(ann.send(quote(1, 1, 10)).sync()).anyMatch(message -> ScriptedFirm.has(message, "35=AI|297=6"));
+    }
+
     /** The ladders are pulled, filled, cancelled, replaced and never placed. Half of a sixth stands. */
     private void quoteAndLeaveFiveAccounts() {
         ann.send(quote(1, 1, 10)).send(pull(2, 1)).send(quote(1, 2, 20)).send(quote(1, 3, 10));

@@ -88,14 +88,14 @@ final class Calls {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.fills(account, limit, readMark(fields, asked.markets()))
+                        asked -> asked.fills(account, limit, readMark(fields, shift.markets()))
                                 .thenApply(page -> fills(account, page.rows(), text(page.next(), asked.markets()))));
             }
             case CLOSED_ORDERS -> {
                 int limit = (int) fields.count(Field.LIMIT, 1, AccountCall.ReadFills.MAX_ROWS, DEFAULT_ROWS);
                 yield read(
                         client.get(),
-                        asked -> asked.closedOrders(account, pair, limit, readMark(fields, asked.markets()))
+                        asked -> asked.closedOrders(account, pair, limit, readMark(fields, shift.markets()))
                                 .thenApply(page -> closedOrders(account, page)));
             }
             case CANCEL_AFTER -> TimerCalls.make(AccountCall.Timer.Step.START, fields, client.get(), defaultTimer);

@@ -22,7 +22,7 @@ import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
-import kestrel.protocol.funds.ClosedOrder;
+import kestrel.protocol.ClosedOrder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 

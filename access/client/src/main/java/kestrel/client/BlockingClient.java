@@ -245,7 +245,9 @@ public final class BlockingClient implements AutoCloseable {
             driver.client.close();
         } else {
             CompletableFuture<Void> closed = CompletableFuture.runAsync(driver.client::close, loop::post);
-            CompletableFuture.anyOf(closed, loop.ended().toCompletableFuture()).handle((_, _) -> true).join();
+            CompletableFuture.anyOf(closed, loop.ended().toCompletableFuture())
+                    .handle((_, _) -> true)
+                    .join();
         }
         loop.close();
     }

@@ -208,7 +208,10 @@ public final class Client implements Agent {
 
     /** For the venue's own doors, which refuse what {@link #offer} does not take. */
     public Reason whyNotTaken(Request request) {
-        return ready && !attachments.get(markets().listing().partitionOf(request.account)).isStarted()
+        return ready
+                        && !attachments
+                                .get(markets().listing().partitionOf(request.account))
+                                .isStarted()
                 ? Reason.SHARD_RECOVERING
                 : Reason.OVERLOADED;
     }

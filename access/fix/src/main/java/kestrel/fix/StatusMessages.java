@@ -76,8 +76,11 @@ final class StatusMessages {
     /** An earlier halt may have been told after the pause's own notice. */
     private boolean isPausedSince(Notice.PairChanged changed) {
         Notice.PhaseChanged phase = lastPhase.get(changed.pair().id());
-        return changed.change() == Notice.Change.STATE && mayBePaused(changed) && phase != null
-                && phase.change().kind() == PhaseChange.Kind.BREAKER && phase.timeMicros() >= changed.timeMicros();
+        return changed.change() == Notice.Change.STATE
+                && mayBePaused(changed)
+                && phase != null
+                && phase.change().kind() == PhaseChange.Kind.BREAKER
+                && phase.timeMicros() >= changed.timeMicros();
     }
 
     /** Whether the session may have been told of a later halt, which an old change of phase must not take back. */

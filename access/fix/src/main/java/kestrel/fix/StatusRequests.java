@@ -317,7 +317,9 @@ final class StatusRequests {
         }
         watch.events.values().stream()
                 .filter(event -> event.event != Event.DONE && !listed.cursor().covers(event.shard, event.position))
-                .sorted(Comparator.<Report>comparingLong(event -> event.clientOrderId).thenComparingInt(event -> event.pair).thenComparingLong(event -> event.price))
+                .sorted(Comparator.<Report>comparingLong(event -> event.clientOrderId)
+                        .thenComparingInt(event -> event.pair)
+                        .thenComparingLong(event -> event.price))
                 .forEach(event -> addPlaced(event, open));
         return open;
     }
@@ -331,7 +333,8 @@ final class StatusRequests {
         if (!event.level) {
             state = asOf(state, event);
         }
-        open.add(new OpenOrder(event.account, event.clientOrderId, event.pair, requireNonNull(event.side), state, 0, 0, event.level));
+        open.add(new OpenOrder(
+                event.account, event.clientOrderId, event.pair, requireNonNull(event.side), state, 0, 0, event.level));
     }
 
     private OrderState asOf(OrderState listed, Report event) {

@@ -342,7 +342,8 @@ final class VenueSession implements ReportListener {
                 tellOfLostReports();
             } else if (store.cursor() != null && hasBreakers()) {
                 store.send(StatusMessages.news(
-                        StatusMessages.PHASES_MISSED, "pauses may have begun or ended since the last session; ask for the pairs' status"));
+                        StatusMessages.PHASES_MISSED,
+                        "pauses may have begun or ended since the last session; ask for the pairs' status"));
             }
             fresh.apply(store);
             sequel.run();
@@ -351,7 +352,8 @@ final class VenueSession implements ReportListener {
 
     /** Every other change of phase follows an operator's change of state, which is told in any case. */
     private boolean hasBreakers() {
-        return context.markets().listing().pairs().stream().anyMatch(pair -> pair.protection().breaker().isOn());
+        return context.markets().listing().pairs().stream()
+                .anyMatch(pair -> pair.protection().breaker().isOn());
     }
 
     /** A gap is never silent. */

@@ -53,6 +53,7 @@ final class Market {
     record Heading(long timeMicros, long history, PairState state, long nowNanos) {}
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
+
     private PairState toldState = PairState.OPEN;
 
     Market(int pair, PriceLevels levels) {
@@ -73,7 +74,10 @@ final class Market {
     /** The state is the one that a depth would have now. If the change ends a pause, its uncross follows as news of its own. */
     void tell(Notice.PairChanged notice) {
         toldState = auction.phase().shown(notice.pair().state());
-        offer(new PairNews(seq, new Notice.PairChanged(notice.timeMicros(), notice.change(), notice.pair().withState(toldState))));
+        offer(new PairNews(
+                seq,
+                new Notice.PairChanged(
+                        notice.timeMicros(), notice.change(), notice.pair().withState(toldState))));
     }
 
     /** For when no news of pairs can come. */

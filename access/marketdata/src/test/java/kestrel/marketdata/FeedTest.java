@@ -25,7 +25,8 @@ import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
-    private static final Notice.PairChanged OPENED = new Notice.PairChanged(1, Notice.Change.STATE, new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0));
+    private static final Notice.PairChanged OPENED =
+            new Notice.PairChanged(1, Notice.Change.STATE, new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0));
 
     private final Market market = new Market(0, new PriceLevels(new Memory()));
     private final Queues queues = new Queues();
@@ -62,7 +63,10 @@ class FeedTest {
 
         market.tell(OPENED);
 
-        assertThat(feed.poll()).isInstanceOfSatisfying(PairNews.class, news -> assertThat(news.notice().pair().state()).isEqualTo(PairState.AUCTION));
+        assertThat(feed.poll())
+                .isInstanceOfSatisfying(
+                        PairNews.class,
+                        news -> assertThat(news.notice().pair().state()).isEqualTo(PairState.AUCTION));
     }
 
     @Test

@@ -218,7 +218,9 @@ final class Calls {
     }
 
     private static String text(@Nullable FillsMark mark, Markets markets) {
-        return mark == null ? "" : mark.stamp() + "-" + mark.skipped() + "-" + markets.listing().history();
+        return mark == null
+                ? ""
+                : mark.stamp() + "-" + mark.skipped() + "-" + markets.listing().history();
     }
 
     private static FillsMark readMark(Fields fields, Markets markets) {

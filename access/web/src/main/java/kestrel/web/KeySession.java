@@ -13,7 +13,6 @@ import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.doors.Login;
 import kestrel.platform.MemoryBudget;
-import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
 

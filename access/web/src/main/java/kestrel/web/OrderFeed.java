@@ -148,7 +148,9 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         if (request.action == Action.NEW || request.action == Action.REPLACE) {
             Reports.writeTerms(request.pair, request.price, request.quantity, markets, out);
         }
-        if (request.action == Action.CANCEL || request.action == Action.REPLACE || (request.action == Action.REMOVE && request.target >= 0)) {
+        if (request.action == Action.CANCEL
+                || request.action == Action.REPLACE
+                || (request.action == Action.REMOVE && request.target >= 0)) {
             out.number("target_client_order_id", request.target);
         }
         if (request.action == Action.REMOVE) {

@@ -69,7 +69,9 @@ public enum Transport {
 
     IoHandlerFactory handlers() {
         return this == EPOLL
-                ? executor -> new StayingInEpoll(EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE).newHandler(executor))
+                ? executor -> new StayingInEpoll(
+                        EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
+                                .newHandler(executor))
                 : NioIoHandler.newFactory();
     }
 

@@ -47,7 +47,9 @@ class HalfCloseTest {
                     .localAddress());
             client.shutdownOutput();
 
-            var _ = ended.get().writeAndFlush(Unpooled.wrappedBuffer(new byte[BYTES])).addListener(ChannelFutureListener.CLOSE);
+            var _ = ended.get()
+                    .writeAndFlush(Unpooled.wrappedBuffer(new byte[BYTES]))
+                    .addListener(ChannelFutureListener.CLOSE);
 
             assertThat(client.getInputStream().readAllBytes().length).isEqualTo(BYTES);
         } finally {

@@ -37,7 +37,8 @@ record Header(List<String> required, List<String> optional) {
     Optional<String> meantBy(String unknown, List<String> names) {
         return optional.stream()
                 .filter(name -> !names.contains(name)
-                        && (name.equals(unknown + "s") || name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX)))
+                        && (name.equals(unknown + "s")
+                                || name.replace("_", "").regionMatches(0, unknown.replace("_", ""), 0, TYPO_PREFIX)))
                 .findFirst();
     }
 

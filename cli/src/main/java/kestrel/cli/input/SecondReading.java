@@ -30,7 +30,8 @@ final class SecondReading {
     record Use(Predicate<String> fits, Predicate<String> mayBeCut) {
         static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
         static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
-        static final Use LEVELS = new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
+        static final Use LEVELS =
+                new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
         static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
 
         static Use name(Predicate<String> fits) {

@@ -119,6 +119,7 @@ final class InFlight {
         entry.accepted = false;
         entry.superseded = false;
         entry.refusals = 0;
+        entry.lastRefusal = null;
         entry.serial = ++lastSerial;
         if (request.action == Action.MASS_CANCEL) {
             massCancels.put(new Scope(request.account, request.pair), entry.serial);

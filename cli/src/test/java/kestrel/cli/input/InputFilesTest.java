@@ -314,7 +314,8 @@ class InputFilesTest {
 
     @Test
     void aQuotesTwoSidesAreNotTakenForOneCutCell() throws IOException {
-        assertThat(quotePlacesLevels("bids,asks,note", "99:1 98:2,101:3,morning")).containsExactly(true);
+        assertThat(quotePlacesLevels("bids,asks,note", "99:1 98:2,101:3,morning"))
+                .containsExactly(true);
         assertThat(quotePlacesLevels("bids,asks,window_ms", "99:1 98:2,101:3")).containsExactly(true);
         assertThatThrownBy(() -> quotePlacesLevels("bids,asks,note", "99:1,101:3,5"))
                 .hasMessageContaining("'101:3,5' could be one cell or two");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -64,6 +65,17 @@ class InFlightTest {
         assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(1));
         inFlight.get(1).accepted = true;
         assertThat(inFlight.awaitedProtect(quote(3, 0))).isNull();
+    }
+
+    @Test
+    void aProtectDoesNotInheritTheRefusalOfItsEntrysLastRequest() {
+        inFlight.add(order(1, 1), 0);
+        inFlight.get(0).lastRefusal = Reason.PAIR_HALTED;
+        inFlight.remove(inFlight.get(0));
+
+        inFlight.add(protect(2, 0), 0);
+
+        assertThat(inFlight.get(0).lastRefusal).isNull();
     }
 
     private static Request protect(long id, int pair) {

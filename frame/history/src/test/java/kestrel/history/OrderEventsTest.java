@@ -12,6 +12,7 @@ import kestrel.log.Log;
 import kestrel.log.LogOptions;
 import kestrel.log.Segments;
 import kestrel.platform.Worker;
+import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Outcome;
@@ -22,7 +23,6 @@ import kestrel.protocol.ResultWriter;
 import kestrel.protocol.Side;
 import kestrel.protocol.Subject;
 import kestrel.protocol.TimeInForce;
-import kestrel.protocol.ClosedOrder;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,8 @@ class OrderEventsTest {
 
     @Test
     void aRemovalThatFoundItsOrderGoneIsNoEvent() {
-        assertThat(events(out -> out.request(new Request().remove(1, 0, 7, Removal.MASS_CANCEL), 0))).isEmpty();
+        assertThat(events(out -> out.request(new Request().remove(1, 0, 7, Removal.MASS_CANCEL), 0)))
+                .isEmpty();
     }
 
     @Test

@@ -67,8 +67,9 @@ class CancelOnDisconnectTest extends FixScene {
         ann.send(buy("old", 1, 1, 10)).expect("150=0");
         ann.logOut();
         ask(client -> CompletableFuture.allOf(LongStream.range(0, 4096)
-                .mapToObj(name -> client.cancelAfter(2, name, Duration.ofHours(1)))
-                .toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true));
+                        .mapToObj(name -> client.cancelAfter(2, name, Duration.ofHours(1)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> true));
         ann.logOn(0, "|9001=500").expect("148=no_timer");
         run(2000);
         ask(client -> client.cancelAfter(2, 0, Duration.ZERO));
@@ -86,7 +87,9 @@ class CancelOnDisconnectTest extends FixScene {
         fromDesk(order(1, 1));
         long generation = ask(client -> client.timer(Step.RENEW, 1, 0, 0, 0)).generation();
 
-        assertThat(ask(client -> client.timer(Step.START, 1, 0, generation, 1000)).applied()).isTrue();
+        assertThat(ask(client -> client.timer(Step.START, 1, 0, generation, 1000))
+                        .applied())
+                .isTrue();
         run(3000);
 
         assertThat(labelsOf(1)).isEmpty();

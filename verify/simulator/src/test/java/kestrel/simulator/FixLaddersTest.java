@@ -83,7 +83,9 @@ class FixLaddersTest extends FixScene {
         world.network().cut(leader().host, gateway(0).host);
         ann.send("35=AF|584=all|585=7|1=1");
         run(20);
-        fromDesk(new Request().quote(1, 2, 0, Ladder.builder().bid(11, 3).build()), new Request().limit(1, 3, 0, Side.BUY, TimeInForce.GTC, 5, 4));
+        fromDesk(
+                new Request().quote(1, 2, 0, Ladder.builder().bid(11, 3).build()),
+                new Request().limit(1, 3, 0, Side.BUY, TimeInForce.GTC, 5, 4));
         run(20);
         world.network().healAll();
 
@@ -120,7 +122,10 @@ class FixLaddersTest extends FixScene {
 
     @Test
     void aFilledLevelDoesNotMakeTheCancelledOrderWithItsIdFilled() {
-        ann.send(buy("7", 1, 1, 5)).send(cancel("c", "7", 1)).send(quote(7, 1, 10)).sync();
+        ann.send(buy("7", 1, 1, 5))
+                .send(cancel("c", "7", 1))
+                .send(quote(7, 1, 10))
+                .sync();
         bobSells(2, 10);
         ann.sync();
         ann.logOut();

@@ -198,7 +198,8 @@ public final class Support {
     private void checkAll(Fields message) {
         for (int index = 0; index < message.count(); index++) {
             int tag = message.tagAt(index);
-            if (Kestrel.isMisplaced(tag, message.type()) || (tag == FIX44Tags.TotNoQuoteEntries && isOfFragment(index, message))) {
+            if (Kestrel.isMisplaced(tag, message.type())
+                    || (tag == FIX44Tags.TotNoQuoteEntries && isOfFragment(index, message))) {
                 throw new InvalidField(tag, Fault.VALUE);
             }
             Dictionary.Field field = anyValue.get(tag) ? null : Dictionary.FIX_44.field(tag);

@@ -18,7 +18,8 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param bookedMicros the time of the trade's entry, which is later than its own in an uncross. Clients are not sent it
  * @param level whether the order is a level of the quote that has its id. False if the reversal was stored without that
  */
-public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level)
+public record ReversedFill(
+        long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level)
         implements LaneEvent {
     static final int TYPE = 2;
 
@@ -45,7 +46,13 @@ public record ReversedFill(long timeMicros, long account, long pairSeq, Fill fil
 
     static ReversedFill read(Decoder in) {
         return new ReversedFill(
-                in.varint(), in.varint(), in.varint(), Fill.read(in).asReversed(), OrderState.read(in), 0, in.hasRemaining() && in.flag());
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                Fill.read(in).asReversed(),
+                OrderState.read(in),
+                0,
+                in.hasRemaining() && in.flag());
     }
 
     @Override

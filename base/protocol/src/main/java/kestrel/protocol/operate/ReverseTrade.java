@@ -100,7 +100,11 @@ public record ReverseTrade(
                         trade.order(Side.BUY),
                         trade.order(Side.SELL),
                         trade.totals.areKnown()
-                                ? new Orders(trade.stateAfter(Side.BUY), trade.stateAfter(Side.SELL), trade.isLevel(Side.BUY), trade.isLevel(Side.SELL))
+                                ? new Orders(
+                                        trade.stateAfter(Side.BUY),
+                                        trade.stateAfter(Side.SELL),
+                                        trade.isLevel(Side.BUY),
+                                        trade.isLevel(Side.SELL))
                                 : null,
                         trade.timeMicros(stamp)));
     }
@@ -117,7 +121,9 @@ public record ReverseTrade(
 
     /** As it was stored before {@link Rulebook#V0_6_0}. */
     private ReverseTrade withoutLevels() {
-        return match == null || match.orders == null ? this : with(match.with(new Orders(match.orders.buy, match.orders.sell)));
+        return match == null || match.orders == null
+                ? this
+                : with(match.with(new Orders(match.orders.buy, match.orders.sell)));
     }
 
     private ReverseTrade with(@Nullable Match other) {
@@ -178,7 +184,13 @@ public record ReverseTrade(
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    (flags & ORDERS_FOLLOW) == 0 ? null : new Orders(OrderState.read(in), OrderState.read(in), (flags & BUY_IS_LEVEL) != 0, (flags & SELL_IS_LEVEL) != 0),
+                    (flags & ORDERS_FOLLOW) == 0
+                            ? null
+                            : new Orders(
+                                    OrderState.read(in),
+                                    OrderState.read(in),
+                                    (flags & BUY_IS_LEVEL) != 0,
+                                    (flags & SELL_IS_LEVEL) != 0),
                     (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint());
         }
 
@@ -187,7 +199,9 @@ public record ReverseTrade(
         }
 
         private void write(Encoder out) {
-            int ofOrders = orders == null ? 0 : ORDERS_FOLLOW | (orders.buyIsLevel ? BUY_IS_LEVEL : 0) | (orders.sellIsLevel ? SELL_IS_LEVEL : 0);
+            int ofOrders = orders == null
+                    ? 0
+                    : ORDERS_FOLLOW | (orders.buyIsLevel ? BUY_IS_LEVEL : 0) | (orders.sellIsLevel ? SELL_IS_LEVEL : 0);
             boolean hasOwnTime = timeMicros != Stamp.micros(stamp);
             out.varint(stamp).varint(pairSeq);
             out.u8(takerSide.ordinal() | ofOrders | (hasOwnTime ? TIME_FOLLOWS : 0));

@@ -124,7 +124,8 @@ class WithdrawnTrustTest {
         Credential key = venue.issue(Key.Access.TRADE, account);
         try (Delay network = new Delay(venue.folder().gateways().getFirst())) {
             BlockingClient client = connect(
-                    new ClientOptions(List.of(network.address()), key.id(), key.secret()).silence(TestVenue.PATIENCE), _ -> {});
+                    new ClientOptions(List.of(network.address()), key.id(), key.secret()).silence(TestVenue.PATIENCE),
+                    _ -> {});
             network.flow.acquire();
             FutureTask<?> call = new FutureTask<>(() -> client.balances(account));
             Thread caller = Thread.ofPlatform().start(call);

@@ -54,6 +54,9 @@ final class Hindsight {
     /** Requests whose acceptance the trader may yet hear of, although the checker has. */
     private final Set<Id> acceptedEarly = new HashSet<>();
 
+    /** The same, of sessions that are gone. A later session counts afresh, so its own requests can have these ids. */
+    private final Set<Id> acceptedInLostSessions = new HashSet<>();
+
     private final List<Request> openMassCancels = new ArrayList<>();
 
     /** Requests whose answer or end the trader may never hear. */
@@ -83,7 +86,7 @@ final class Hindsight {
                 || (report.position > 0 && report.position <= filledTo.getOrDefault(report.shard, 0L));
         boolean repeats = report.event == Event.ACCEPTED
                 && report.request != null
-                && acceptedEarly.contains(Id.of(report.request));
+                && (acceptedEarly.contains(Id.of(report.request)) || (!report.own && acceptedInLostSessions.contains(Id.of(report.request))));
         if (!filledIn && !repeats) {
             tell(report);
         }
@@ -121,7 +124,8 @@ final class Hindsight {
 
     /** The session is gone, and with it every answer that had yet to come. */
     void sessionLost() {
-        acceptedEarly.addAll(accepted);
+        acceptedInLostSessions.addAll(accepted);
+        acceptedEarly.clear();
         unanswered.forEach(request -> orphans.add(Name.of(request)));
         openMassCancels.forEach(request -> orphans.add(Name.of(request)));
     }

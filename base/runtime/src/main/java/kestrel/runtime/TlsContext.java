@@ -1,4 +1,5 @@
 package kestrel.runtime;
+import io.netty.util.ReferenceCountUtil;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
@@ -47,6 +48,12 @@ final class TlsContext {
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot set up TLS: " + e.getMessage(), e);
         }
+    }
+
+    /** BoringSSL's memory would otherwise wait for a collection. */
+    synchronized void release() {
+        ReferenceCountUtil.release(contexts.dialling);
+        ReferenceCountUtil.release(contexts.listening);
     }
 
     boolean canListen() {

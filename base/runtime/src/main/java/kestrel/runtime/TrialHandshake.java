@@ -30,6 +30,7 @@ public final class TrialHandshake {
         } finally {
             dialler.finishAndReleaseAll();
             listener.finishAndReleaseAll();
+            context.release();
         }
     }
 

@@ -1,4 +1,5 @@
 package kestrel.cluster;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ final class Certificates {
     }
 
     /** All that a host's processes use, as PEM, and when the first of them ends. */
-    record OfHost(Tls.Pems links, String doors, Instant end) {
+    record OfHost(Tls.Pems links, String doors, Instant end, String refusal) implements CredentialWatch.Partial {
         /** Leaves the keys out. */
         @Override
         public String toString() {
@@ -40,26 +41,49 @@ final class Certificates {
     }
 
     OfHost ofHost(String host) {
-        return new OfHost(new Tls.Pems(authority(), identity(host)), doorIdentity(host), firstEnd(host));
+        return of(links(host), doorIdentity(host), "");
+    }
+
+    private Tls.Pems links(String host) {
+        return new Tls.Pems(authority(), identity(host));
+    }
+
+    private static OfHost of(Tls.Pems links, String doors, String refusal) {
+        return new OfHost(links, doors, firstEnd(links, doors), refusal);
     }
 
     /** For a process that is running, which must not give up a certificate that works for one that its peers would refuse. */
     OfHost renewed(String host, OfHost inUse) {
-        OfHost next = ofHost(host);
+        Tls.Pems links = links(host);
         try {
-            TrialHandshake.require(next.links, host);
+            TrialHandshake.require(links, host);
         } catch (IllegalArgumentException e) {
             throw new CommandException(hostFile(host) + " is not valid by " + AUTHORITY + ": " + e.getMessage(), e);
         }
-        // One that is in use already must not hold up the renewal of the others.
-        if (!next.doors.equals(inUse.doors)) {
+        try {
+            return of(links, renewedDoors(host, links, inUse.doors), "");
+        } catch (CommandException e) {
+            // The links between processes must not wait for a file that only the APIs use.
+            boolean usedHosts = inUse.doors.equals(inUse.links.identity());
+            return of(links, usedHosts ? requireNonNull(links.identity()) : inUse.doors, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private String renewedDoors(String host, Tls.Pems links, String inUse) {
+        if (Files.notExists(doorFile(host), LinkOption.NOFOLLOW_LINKS)) {
+            return requireNonNull(links.identity());
+        }
+        String doors = read(doorFile(host), Pem::requireOwnKey);
+        if (!doors.equals(inUse)) {
             try {
-                Pem.certificates(next.doors)[0].checkValidity();
+                for (X509Certificate certificate : Pem.certificates(doors)) {
+                    certificate.checkValidity();
+                }
             } catch (CertificateException e) {
                 throw new CommandException(doorFile(host) + " is not valid now: " + e.getMessage(), e);
             }
         }
-        return next;
+        return doors;
     }
 
     String authority() {
@@ -88,17 +112,17 @@ final class Certificates {
     /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
     String doorIdentity(String host) {
         Path own = doorFile(host);
-        return Files.exists(own, LinkOption.NOFOLLOW_LINKS) ? read(own, Pem::requireOwnKey) : identity(host);
+        return Files.exists(own) ? read(own, Pem::requireOwnKey) : identity(host);
     }
 
     /** When the first certificate ends that a host depends on. Others among the trusted ones may well have ended. */
-    Instant firstEnd(String host) {
-        List<X509Certificate> chain = List.of(Pem.certificates(identity(host)));
-        Optional<X509Certificate> issuer = Stream.of(Pem.certificates(authority()))
+    private static Instant firstEnd(Tls.Pems links, String doors) {
+        List<X509Certificate> chain = List.of(Pem.certificates(requireNonNull(links.identity())));
+        Optional<X509Certificate> issuer = Stream.of(Pem.certificates(requireNonNull(links.authority())))
                 .filter(trusted ->
                         trusted.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
                 .max(Comparator.comparing(X509Certificate::getNotAfter));
-        return Stream.of(chain.stream(), issuer.stream(), Stream.of(Pem.certificates(doorIdentity(host))))
+        return Stream.of(chain.stream(), issuer.stream(), Stream.of(Pem.certificates(doors)))
                 .flatMap(Function.identity())
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())

@@ -14,6 +14,12 @@ import java.util.function.UnaryOperator;
 final class CredentialWatch<T> implements Supplier<T> {
     private static final long POLL_NANOS = 1_000_000_000;
 
+    /** A value of which one part may be refused, and the rest taken. */
+    interface Partial {
+        /** Why a part was not taken, or an empty text. */
+        String refusal();
+    }
+
     private final String name;
     private final List<Path> files;
     private final UnaryOperator<T> reload;
@@ -53,16 +59,19 @@ final class CredentialWatch<T> implements Supplier<T> {
             return;
         }
         contents = now;
+        String before = refusal;
+        refusal = tryReload();
+        if (!isSame || !refusal.equals(before)) {
+            notes.accept(refusal.isEmpty() ? "has reloaded " + name : "has not reloaded " + name + ": " + refusal);
+        }
+    }
+
+    private String tryReload() {
         try {
             value = reload.apply(value);
-            refusal = "";
-            notes.accept("has reloaded " + name);
+            return value instanceof Partial taken ? taken.refusal() : "";
         } catch (CommandException e) {
-            String note = "has not reloaded " + name + ": " + e.getMessage();
-            if (!isSame || !note.equals(refusal)) {
-                notes.accept(note);
-            }
-            refusal = note;
+            return String.valueOf(e.getMessage());
         }
     }
 

@@ -1,4 +1,5 @@
 package kestrel.cluster;
+import java.util.function.Consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,19 +83,26 @@ class CertificatesTest {
     }
 
     @Test
-    void theApisKeepTheirCertificateIfTheNextHasExpiredOrCannotBeRead() throws IOException {
+    void anUnusableCertificateForTheApisReplacesNoneAndHoldsUpNothingElse() throws IOException {
         Certificates certificates = new Certificates(folder);
         Path doors = Files.writeString(folder.resolve("doors-" + HOST + ".pem"), other.certify(List.of(HOST)));
         Certificates.OfHost inUse = certificates.ofHost(HOST);
+        certificates.issue(1, List.of(HOST), List::of);
+        String expired = other.certify(List.of(HOST), Authority.newKeys(), Duration.ofDays(-1));
+        Consumer<String> isRefusedAs = cause -> {
+            Certificates.OfHost next = certificates.renewed(HOST, inUse);
+            assertThat(next.refusal()).contains(cause);
+            assertThat(next.doors()).isEqualTo(inUse.doors());
+            assertThat(next.links()).isEqualTo(certificates.ofHost(HOST).links()).isNotEqualTo(inUse.links());
+        };
 
-        Files.writeString(doors, other.certify(List.of(HOST), Authority.newKeys(), Duration.ofDays(-1)));
-        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("is not valid now");
-        Certificates.OfHost expired = certificates.ofHost(HOST);
-        assertThat(certificates.renewed(HOST, expired)).isEqualTo(expired);
-
+        Files.writeString(doors, expired);
+        isRefusedAs.accept("is not valid now");
+        Files.writeString(doors, other.certify(List.of(HOST)) + expired);
+        isRefusedAs.accept("is not valid now");
         Files.delete(doors);
         Files.createSymbolicLink(doors, folder.resolve("gone"));
-        assertThatThrownBy(() -> certificates.renewed(HOST, inUse)).hasMessageContaining("cannot read");
+        isRefusedAs.accept("cannot read");
     }
 
     @ParameterizedTest
@@ -126,10 +134,10 @@ class CertificatesTest {
         Path doors = folder.resolve("doors-" + HOST + ".pem");
 
         Files.writeString(doors, other.privatePem());
-        assertThat(certificates.firstEnd(HOST)).isEqualTo(end);
+        assertThat(certificates.ofHost(HOST).end()).isEqualTo(end);
 
         Files.writeString(doors, brief);
         Files.writeString(certificates.hostFile(HOST), other.privatePem());
-        assertThat(certificates.firstEnd(HOST)).isEqualTo(end);
+        assertThat(certificates.ofHost(HOST).end()).isEqualTo(end);
     }
 }

@@ -62,7 +62,7 @@ function weakness(state) {
 /** What is true of trading, as a tone and sentences. An outage does not hide a halt, which will outlast it. */
 export function verdict(state) {
   if (isBlind(state)) return ['bad', 'This gateway reaches no other process: they are down, or it is cut off'];
-  const closed = ['halted', 'cancel_only', 'post_only', 'auction'].filter(each => pairsIn(state, each).length);
+  const closed = ['halted', 'cancel_only', 'post_only', 'auction', 'unknown'].filter(each => pairsIn(state, each).length);
   const open = pairsIn(state, 'open').length;
   const some = `${count(open)} of ${count(state.pairs.length)} pairs can trade`;
   const stoppages = [

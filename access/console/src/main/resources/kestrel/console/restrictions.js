@@ -48,6 +48,7 @@ export function showRestrictions(state) {
     line('Cancels only', pairsIn(state, 'cancel_only')),
     line('Paused by the breaker', auctions(state, true)),
     line('In an auction', auctions(state, false)),
+    line('Out of sight, and perhaps paused', pairsIn(state, 'unknown')),
     line('Post-only', pairsIn(state, 'post_only')),
     line('Frozen accounts', state.frozen),
   ].filter(Boolean);

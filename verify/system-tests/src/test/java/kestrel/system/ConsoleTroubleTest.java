@@ -220,6 +220,9 @@ class ConsoleTroubleTest {
 
             browser.await("#changes", "BTC-USD is out of sight, and may be paused");
             assertThat(browser.text("#changes")).doesNotContain("BTC-USD is open");
+            browser.await("#restrictions", "perhaps paused: BTC-USD");
+            assertThat(verdictWith("state.pairs.forEach(pair => pair.state = pair.state.replace('open', 'halted'))"))
+                    .contains("every pair is halted or out of sight");
         }
     }
 

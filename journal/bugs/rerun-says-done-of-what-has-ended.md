@@ -6,10 +6,10 @@
 
 **Cause.** A rerun asks for the first run's decision, and then checks that the venue still has its effect. A reference price and a breaker's pause are not in the venue, and a key that could not be issued again counted as in force.
 
-**Fix.** A rerun says `done` only of what it can show (`Aftermath`). For a reference price, or the opening of a pair with a breaker, it says what may have happened since, and fails. The next run acts anew.
+**Fix.** A rerun looks where the effect is kept (`Aftermath`): in the ledger for the last reference that an operator gave, at funds for a pause, and among the active keys.
 
-**Not chosen.** Acting anew at once, which would break the promise that a rerun acts only once.
+**Failed try.** The first fix did not look, and failed every such rerun. A second model tester showed that a script which repeats a command until it succeeds then acts twice.
 
-**Cost.** Those two reruns fail even if nothing has changed.
+**Cost.** The rerun of a command with a reference price needs settlement.
 
-**Tests.** `OperatorCommandsTest.aRerunDoesNotSayDoneOfWhatOnlyTheShardKnows` and the next.
+**Tests.** `OperatorCommandsTest.aRerunSaysDoneUnlessAnotherReferenceOrAPauseHasFollowed` and the next.

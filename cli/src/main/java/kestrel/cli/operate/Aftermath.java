@@ -1,41 +1,62 @@
 package kestrel.cli.operate;
 
+import kestrel.audit.History;
+import kestrel.cli.options.Arguments;
+import kestrel.cli.options.Clients;
+import kestrel.client.BlockingClient;
+import kestrel.cluster.ClusterFolder;
+import kestrel.history.Search;
 import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.IssueKey;
+import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
 
-/** Whether an action that was decided some time ago still holds. Only a shard knows its reference prices and pauses. */
-final class Aftermath {
-    private static final String ONCE = "an earlier run began this, and it has taken effect once, but ";
-
-    private Aftermath() {}
-
-    /** Why it may not, or an empty text. */
-    static String doubt(Operation operation, Venue venue) {
-        if (!holdsIn(venue, operation)) {
-            return "an earlier run that got no answer had done this, and it has been changed since";
-        }
+/** Whether an action that was decided some time ago still holds. The venue has neither reference prices nor pauses. */
+record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
+    boolean holds(Operation operation) {
         return switch (operation) {
-            case SetReference _, WithReference _ -> ONCE + "a trade or an operator may have moved the reference since";
-            case SetPairState(int pair, PairState state)
-            when state == PairState.OPEN
-                    && venue.listing().pairs().get(pair).protection().breaker().isOn() ->
-                ONCE + "its breaker may have paused the pair since";
-            default -> "";
+            case WithReference(ListPair(Pair added), long ticks) ->
+                holds(new SetReference(
+                        Arguments.pair(venue.listing(), added.name()).id(), ticks));
+            case WithReference both -> both.steps(venue.listing()).stream().allMatch(this::holds);
+            case SetReference(int pair, long ticks) -> lastGivenReference(pair) == ticks;
+            case SetPairState(int pair, PairState state) ->
+                changesNothing(operation) && (state != PairState.OPEN || !isPaused(pair));
+            case IssueKey(Key issued) ->
+                venue.keys().stream().anyMatch(key -> key.id().equals(issued.id()) && !key.revoked());
+            default -> changesNothing(operation);
         };
     }
 
-    private static boolean holdsIn(Venue venue, Operation operation) {
-        if (operation instanceof IssueKey(Key issued)) {
-            Key now = venue.key(issued.id());
-            return now != null && !now.revoked();
+    private boolean isPaused(int pair) {
+        return venue.listing().pairs().get(pair).protection().breaker().isOn()
+                && client.pauses().containsKey(pair);
+    }
+
+    private long lastGivenReference(int pair) {
+        long[] last = {0};
+        try (History history = Clients.history(folder)) {
+            history.now()
+                    .readLedger(
+                            Search.of(Search.Topic.OPERATIONS, 0, 0),
+                            page -> page.forEachRecord((_, _, record) -> {
+                                if (record.operated().operation() instanceof SetReference given
+                                        && given.pair() == pair) {
+                                    last[0] = given.ticks();
+                                }
+                            }));
         }
+        return last[0];
+    }
+
+    private boolean changesNothing(Operation operation) {
         try {
             return operation.applyTo(venue).equals(venue);
         } catch (Declined _) {

@@ -87,7 +87,9 @@ abstract class OperatorCommand implements Runnable {
             PendingAction.forget(pendingFile);
             throw e;
         }
-        System.out.println("done: " + operation.describe(decide(client, action).listing()));
+        Venue venue = decide(client, action);
+        PendingAction.forget(pendingFile);
+        System.out.println("done: " + operation.describe(venue.listing()));
     }
 
     private void finish(BlockingClient client, PendingAction earlier) {
@@ -97,9 +99,12 @@ abstract class OperatorCommand implements Runnable {
         }
         Venue venue = decide(client, earlier);
         String action = earlier.operation().describe(venue.listing());
-        String doubt = Aftermath.doubt(earlier.operation(), venue);
-        if (!doubt.isEmpty()) {
-            throw new CommandException(action + ": " + doubt + ". Run the command again to do it anew");
+        // If the check fails, the next run must still be a rerun.
+        boolean holds = new Aftermath(dir.open(), client, venue).holds(earlier.operation());
+        PendingAction.forget(pendingFile);
+        if (!holds) {
+            throw new CommandException("an earlier run that got no answer had done this (" + action
+                    + "), and it has been changed since. Nothing was done now; run it again to do it anew");
         }
         System.out.println("done: " + action);
         goOn(client, earlier.operation());
@@ -107,9 +112,7 @@ abstract class OperatorCommand implements Runnable {
 
     private Venue decide(BlockingClient client, PendingAction action) {
         try {
-            Venue venue = client.operate(action.id(), action.operation());
-            PendingAction.forget(pendingFile);
-            return venue;
+            return client.operate(action.id(), action.operation());
         } catch (ClientException e) {
             if (e.wasDeclined() || e.reason() == Reason.FORBIDDEN) {
                 PendingAction.forget(pendingFile);

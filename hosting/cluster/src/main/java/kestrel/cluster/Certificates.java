@@ -1,4 +1,5 @@
 package kestrel.cluster;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -65,7 +66,8 @@ final class Certificates {
         } catch (CommandException e) {
             // The links between processes must not wait for a file that only the APIs use.
             boolean usedHosts = inUse.doors.equals(inUse.links.identity());
-            return of(links, usedHosts ? requireNonNull(links.identity()) : inUse.doors, String.valueOf(e.getMessage()));
+            return of(
+                    links, usedHosts ? requireNonNull(links.identity()) : inUse.doors, String.valueOf(e.getMessage()));
         }
     }
 

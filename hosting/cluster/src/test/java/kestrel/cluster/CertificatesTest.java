@@ -1,5 +1,4 @@
 package kestrel.cluster;
-import java.util.function.Consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import kestrel.runtime.Pem;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,9 @@ class CertificatesTest {
             Certificates.OfHost next = certificates.renewed(HOST, inUse);
             assertThat(next.refusal()).contains(cause);
             assertThat(next.doors()).isEqualTo(inUse.doors());
-            assertThat(next.links()).isEqualTo(certificates.ofHost(HOST).links()).isNotEqualTo(inUse.links());
+            assertThat(next.links())
+                    .isEqualTo(certificates.ofHost(HOST).links())
+                    .isNotEqualTo(inUse.links());
         };
 
         Files.writeString(doors, expired);

@@ -86,7 +86,8 @@ final class Hindsight {
                 || (report.position > 0 && report.position <= filledTo.getOrDefault(report.shard, 0L));
         boolean repeats = report.event == Event.ACCEPTED
                 && report.request != null
-                && (acceptedEarly.contains(Id.of(report.request)) || (!report.own && acceptedInLostSessions.contains(Id.of(report.request))));
+                && (acceptedEarly.contains(Id.of(report.request))
+                        || (!report.own && acceptedInLostSessions.contains(Id.of(report.request))));
         if (!filledIn && !repeats) {
             tell(report);
         }

@@ -35,7 +35,6 @@ import kestrel.protocol.PairState;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.Remark;
-import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
@@ -126,27 +125,39 @@ class OperatorCommandsTest {
     }
 
     @Test
-    void aRerunDoesNotSayDoneOfWhatOnlyTheShardKnows() throws Exception {
+    void aRerunSaysDoneUnlessAnotherReferenceOrAPauseHasFollowed() throws Exception {
         succeed("pair add CALM --base=ETH --quote=USD --tick-size=1 --lot-size=1");
-        succeed("pair protect CALM --breaker-bps=100 --breaker-window-ms=1000 --breaker-pause-ms=1000");
+        succeed("pair protect CALM --breaker-bps=100 --breaker-window-ms=1000 --breaker-pause-ms=600000");
         int pair = Clients.with(
                 folder,
                 folder.operator(),
                 client -> Arguments.pair(client.venue().listing(), "CALM").id());
 
-        assertThat(rerunAfter("pair protect CALM --reference-price=100", new SetReference(pair, 100)))
-                .contains("may have moved the reference");
-        assertThat(rerunAfter("pair state CALM open", new SetPairState(pair, PairState.OPEN)))
-                .contains("may have paused the pair");
-        assertThat(succeed("pair protect CALM --reference-price=100")).startsWith("done");
+        String refer = "pair protect CALM --reference-price=100";
+        leaveUnanswered(refer, new SetReference(pair, 100));
+        assertThat(succeed(refer)).startsWith("done");
+        leaveUnanswered(refer, new SetReference(pair, 100));
+        succeed("pair protect CALM --reference-price=120");
+        assertThat(fail(refer)).contains("has been changed since");
+
+        String open = "pair state CALM open";
+        leaveUnanswered(open, new SetPairState(pair, PairState.OPEN));
+        assertThat(succeed(open)).startsWith("done");
+        leaveUnanswered(open, new SetPairState(pair, PairState.OPEN));
+        succeed("deposit --batch=calm --file=" + file("account,asset,amount\n9010,USD,200\n9012,ETH,1\n"));
+        send("0,9010,new,1,CALM,buy,limit,gtc,200,1,\n0,9012,new,1,CALM,sell,limit,gtc,200,1,\n");
+        assertThat(fail(open)).contains("has been changed since");
     }
 
     @Test
     void aRerunOfKeyIssueFailsIfTheKeyHasBeenRevoked() throws Exception {
         Key key = new Key("brief2", Key.hash("secret"), Key.Access.READ, 1, 1);
 
-        assertThat(rerunAfter("key issue brief --access=read --accounts=1", new IssueKey(key), new RevokeKey(key.id())))
-                .contains("has been changed since");
+        String issue = "key issue brief --access=read --accounts=1";
+        leaveUnanswered(issue, new IssueKey(key));
+        succeed("key revoke brief2");
+
+        assertThat(fail(issue)).contains("has been changed since");
     }
 
     @Test
@@ -165,15 +176,11 @@ class OperatorCommandsTest {
         succeed("balances --key=" + secret);
     }
 
-    /** What a command fails with, if its earlier run was killed once funds had decided. */
-    private String rerunAfter(String command, Operation decided, Operation... since) throws Exception {
+    /** As a command leaves things if it is killed once funds has decided. */
+    private void leaveUnanswered(String command, Operation decided) throws Exception {
         PendingAction unanswered = new PendingAction(decided);
         unanswered.save(pendingFileOf(command));
-        Clients.run(folder, folder.operator(), client -> {
-            client.operate(unanswered.id(), decided);
-            List.of(since).forEach(client::operate);
-        });
-        return fail(command);
+        Clients.run(folder, folder.operator(), client -> client.operate(unanswered.id(), decided));
     }
 
     private Path pendingFileOf(String command) throws IOException, InterruptedException {

@@ -7,7 +7,8 @@
 **Cause.** The tape knew only which pairs had been quoted, and who had quoted last. It did not know whether a ladder still stood, or a quote was on its way.
 
 **Fix.** The session counts its standing levels on each pair, and notes a quote on the tape from before it leaves until its report. So a ladder that is pulled, filled, cancelled, replaced or refused frees its account.
-After a gap, a pair that was in use stays so if funds lists any level there, until the next quote or removal. So does an earlier release's record of a pair that the session quoted last.
+After a gap, the levels of a pair that was in use are counted from funds' listing. A first version only looked whether there were any, and a model tester showed that such a ladder kept its account once it had filled.
+Where no count can be had, a ladder counts until the next quote or removal: if a level ended during the listing, after a reset that gives up a gap, and in an earlier release's record.
 
 **Test.** `FixLaddersTest`, and `FixGapTest.aMassCancelTakesOnlyTheAccountsWhoseLaddersOutlastedTheGap`.
 

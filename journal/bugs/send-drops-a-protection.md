@@ -11,4 +11,7 @@ And each request was retried by its own clock, so a quote could land before its 
 
 **Test.** `InFlightTest.aProtectIsSupersededOnlyByOneOfItsKind`, and the two after it.
 
-**Cost.** A quote that follows its protect at once holds the file up for a round trip.
+**Cost.** A quote that follows a change of its limit at once holds the file up for a round trip.
+
+**Failed tries.** A model tester broke the first version twice. A reused entry kept its last refusal, so a quote shared one that its protect never had, and the next row overtook it.
+And a file that repeated its protect before each quote fell from 2,000 rows a second to 1,300. Both have a test in `InFlightTest`.

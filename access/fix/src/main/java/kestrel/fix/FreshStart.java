@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ final class FreshStart {
     /** What {@link #prepare} has found, until it is applied. */
     private @Nullable Found found;
 
-    private record Found(ReportCursor present, List<AccountOrders> pages, Set<QuotedPairs.Key> ladders) {}
+    private record Found(ReportCursor present, List<AccountOrders> pages, Map<QuotedPairs.Key, Integer> ladders) {}
 
     FreshStart(SessionContext context, DoorThread thread, Logon logon) {
         this.context = context;
@@ -93,7 +93,7 @@ final class FreshStart {
                 .limit(OrderListing.FEW_ACCOUNTS + 1)
                 .toList();
         if (accounts.isEmpty()) {
-            found = new Found(new ReportCursor(context.markets().listing().shards()), List.of(), Set.of());
+            found = new Found(new ReportCursor(context.markets().listing().shards()), List.of(), Map.of());
             sequel.run();
             return;
         }

@@ -30,7 +30,7 @@ final class GapRepair {
     private static final class Attempt {
         final Map<OrderTable.Id, OpenOrder> listed = new HashMap<>();
         final Set<OrderTable.Id> touched = new HashSet<>();
-        final Set<QuotedPairs.Key> ladders = new HashSet<>();
+        final Map<QuotedPairs.Key, Integer> ladders = new HashMap<>();
         Runnable dropDecided = () -> {};
         boolean listing;
     }
@@ -71,6 +71,7 @@ final class GapRepair {
         attempt = next;
         step(next, client.sync(), () -> {
             next.listing = true;
+            store.quoted.startListing();
             CompletableFuture<Void> listed = client.listOrders(order -> {
                 store.quoted.collect(order, next.ladders);
                 if (logon.accounts().contains(order.account())

@@ -1,9 +1,9 @@
 package kestrel.fix;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -18,7 +18,7 @@ final class OrderListing {
     static final int FEW_ACCOUNTS = 8;
 
     final List<AccountOrders> pages = new ArrayList<>();
-    final Set<QuotedPairs.Key> ladders = new HashSet<>();
+    final Map<QuotedPairs.Key, Integer> ladders = new HashMap<>();
     private final Client client;
     private final QuotedPairs quoted;
     private final Predicate<OpenOrder> isFollowed;

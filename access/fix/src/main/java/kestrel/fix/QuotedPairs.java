@@ -2,8 +2,8 @@ package kestrel.fix;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,6 +31,8 @@ final class QuotedPairs {
         boolean isOwn;
         /** How many of the session's own stand. */
         int levels;
+        /** Whether one may have ended since {@link #startListing}, which the listing may or may not show. */
+        boolean hasShrunk = true;
 
         // Of this connection's quotes that place levels.
         int undecided;
@@ -102,6 +104,7 @@ final class QuotedPairs {
     /** {@code isOfAll} if the whole ladder goes with it. */
     void onLevelEnded(long account, int pair, boolean isOfAll) {
         change(account, pair, quoted -> {
+            quoted.hasShrunk = true;
             if (isOfAll) {
                 quoted.levels = 0;
             } else if (quoted.levels > 0) {
@@ -130,21 +133,36 @@ final class QuotedPairs {
 
     /** For pairs whose events the session misses. What may stand there counts until {@link #onListed}. */
     void doubt(Predicate<Key> isMissed) {
-        changeEach(isMissed, quoted -> quoted.levels = quoted.isInUse() ? UNCOUNTED : 0);
+        changeEach(isMissed, quoted -> {
+            quoted.levels = quoted.isInUse() ? UNCOUNTED : 0;
+            quoted.hasShrunk = true;
+        });
     }
 
-    /** Adds the pair of a listed order, if that is a level where the session has quoted. */
-    void collect(OpenOrder listed, Set<Key> ladders) {
+    /** For a listing that has all events told so far, and none that are still untold at {@link #onListed}. Only such a one can count. */
+    void startListing() {
+        pairs.values().forEach(quoted -> quoted.hasShrunk = false);
+    }
+
+    /** Counts a listed order, if it is a level where the session has quoted. */
+    void collect(OpenOrder listed, Map<Key, Integer> ladders) {
         if (listed.level() && has(listed.account(), listed.pair())) {
-            ladders.add(new Key(listed.account(), listed.pair()));
+            ladders.merge(new Key(listed.account(), listed.pair()), 1, Integer::sum);
         }
     }
 
     /** Takes what {@link #collect} has made of a whole listing. */
-    void onListed(Set<Key> ladders, Accounts followed) {
-        changeEach(
-                key -> followed.contains(key.account) && !ladders.contains(key),
-                quoted -> quoted.levels = quoted.levels == UNCOUNTED ? 0 : quoted.levels);
+    void onListed(Map<Key, Integer> ladders, Accounts followed) {
+        for (Key key : pairs.keySet()) {
+            int listed = ladders.getOrDefault(key, 0);
+            change(key.account, key.pair, quoted -> {
+                if (quoted.levels == UNCOUNTED
+                        && followed.contains(key.account)
+                        && (listed == 0 || !quoted.hasShrunk)) {
+                    quoted.levels = listed;
+                }
+            });
+        }
     }
 
     long mark() {

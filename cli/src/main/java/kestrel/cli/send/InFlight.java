@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import kestrel.protocol.Action;
@@ -41,6 +42,22 @@ final class InFlight {
 
     private record Scope(long account, int pair) {}
 
+    private record Guard(long account, long subject) {}
+
+    /** A run of protects with the same terms. */
+    private static final class Limit {
+        final long amount;
+        final long windowMillis;
+        final long firstSerial;
+        boolean isInForce;
+
+        Limit(Entry first) {
+            amount = first.request.quantity;
+            windowMillis = first.request.get(OrderField.WINDOW_MILLIS);
+            firstSerial = first.serial;
+        }
+    }
+
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     private final IntUnaryOperator quoteAssetOf;
@@ -55,6 +72,8 @@ final class InFlight {
     /** The same of the latest order, while any mass cancel is in flight. */
     private Map<Scope, Long> lastOrders = new HashMap<>();
 
+    private final Map<Guard, Limit> limits = new HashMap<>();
+
     private int massCancelsInFlight;
     private long lastSerial;
 
@@ -63,7 +82,7 @@ final class InFlight {
         this.quoteAssetOf = quoteAssetOf;
     }
 
-    /** A protect that is meant to guard the levels of this request, and that funds has yet to accept. */
+    /** A protect that is meant to guard the levels of this request, and that funds has yet to accept. One that repeats the limit in force counts only once it is refused. */
     @Nullable
     Entry awaitedProtect(Request request) {
         if (!request.placesLevels()) {
@@ -76,10 +95,22 @@ final class InFlight {
     private @Nullable Entry unaccepted(long account, long subject) {
         for (Entry entry = orders.get(key(account, subject)); entry != null; entry = entry.sameKey) {
             if (!entry.accepted && entry.request.account == account && subject(entry.request) == subject) {
-                return entry;
+                return entry.lastRefusal == null && limitOf(entry).isInForce ? null : entry;
             }
         }
         return null;
+    }
+
+    void onAccepted(Entry entry) {
+        entry.accepted = true;
+        if (entry.request.action == Action.PROTECT) {
+            Limit latest = limitOf(entry);
+            latest.isInForce |= entry.serial >= latest.firstSerial;
+        }
+    }
+
+    private Limit limitOf(Entry protect) {
+        return Objects.requireNonNull(limits.get(new Guard(protect.request.account, subject(protect.request))));
     }
 
     /** Whether a retry would come after something that was meant to act on it, or would act on a later order. */
@@ -125,6 +156,12 @@ final class InFlight {
             massCancels.put(new Scope(request.account, request.pair), entry.serial);
             massCancelsInFlight++;
             return;
+        }
+        if (request.action == Action.PROTECT) {
+            limits.merge(
+                    new Guard(request.account, subject(request)),
+                    new Limit(entry),
+                    (last, next) -> last.amount == next.amount && last.windowMillis == next.windowMillis ? last : next);
         }
         if (request.action != Action.NEW) {
             unlink(

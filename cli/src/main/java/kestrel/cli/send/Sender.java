@@ -261,7 +261,7 @@ final class Sender implements Agent {
         }
         switch (report.event) {
             case ACCEPTED -> {
-                entry.accepted = true;
+                inFlight.onAccepted(entry);
                 summary.accepted(entry.request.action == Action.CANCEL, nowNanos - entry.intendedNanos);
                 lastAdvanceNanos = nowNanos;
             }

@@ -78,6 +78,19 @@ class InFlightTest {
         assertThat(inFlight.get(0).lastRefusal).isNull();
     }
 
+    @Test
+    void aQuoteDoesNotWaitForAProtectThatRepeatsTheLimitInForce() {
+        inFlight.add(protect(1, 0), 0);
+        inFlight.onAccepted(inFlight.get(0));
+        inFlight.add(protect(2, 0), 0);
+        assertThat(inFlight.awaitedProtect(quote(3, 0))).isNull();
+
+        inFlight.add(new Request().protect(1, 4, 0, 0, 0), 0);
+        inFlight.add(protect(5, 0), 0);
+        inFlight.onAccepted(inFlight.get(1));
+        assertThat(inFlight.awaitedProtect(quote(6, 0))).isSameAs(inFlight.get(3));
+    }
+
     private static Request protect(long id, int pair) {
         return new Request().protect(1, id, pair, 5, 1000);
     }

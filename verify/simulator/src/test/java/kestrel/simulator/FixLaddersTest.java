@@ -36,6 +36,23 @@ class FixLaddersTest extends FixScene {
     }
 
     @Test
+    void aLadderIsCountedAgainWhenItsAccountIsNamedAgain() {
+        ann.send(quote(1, 1, 10)).sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y|9002=2").sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y").sync();
+        run(500);
+        bobSells(2, 10);
+        ann.sync();
+        other.send(buy("other", 1, 1, 5)).expect("150=0");
+
+        ann.send(massCancel("all")).sync();
+
+        assertThat(labelsOf(1)).containsExactly("other");
+    }
+
+    @Test
     void aMassCancelTakesALadderThatIsOnItsWay() {
         ann.send(quote(1, 1, 10))
                 .send(pull(2, 1))

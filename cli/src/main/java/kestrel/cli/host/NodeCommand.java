@@ -69,7 +69,7 @@ public final class NodeCommand implements Runnable {
         }
         Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
         Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
-        node.onActive(folder::shutOutReleasesBefore);
+        node.onActive(active -> folder.shutOutReleasesBefore(active, loop::note));
         if (role == Role.SPARE) {
             node.offerMachine(new SpareMachine(folder.path()));
         }

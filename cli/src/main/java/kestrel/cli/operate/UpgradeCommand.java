@@ -45,7 +45,7 @@ public final class UpgradeCommand {
             }
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
             // No process need run in the operator's folder, from which hosts' folders and backups are made.
-            dir.open().shutOutReleasesBefore(Rulebook.LATEST);
+            dir.open().shutOutReleasesBefore(Rulebook.LATEST, System.err::println);
         }
     }
 

@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Leaders;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a member's {@link Whereabouts} on its disk, and tells them to whoever it meets. If one survivor of a replacement forgot
  * it, that one could make a majority with the old machine, and the other with the new.
  */
-final class Relocations {
+public final class Relocations {
     private static final String FILE = "relocations";
 
     private final Mesh mesh;
@@ -30,10 +31,7 @@ final class Relocations {
     Relocations(Host host, Leaders leaders) {
         mesh = host.mesh();
         this.leaders = leaders;
-        Decoder file = RecordFile.read(host.folder(""), FILE);
-        if (file != null) {
-            leaders.learn(Whereabouts.read(file));
-        }
+        leaders.learn(read(host.folder("")));
         Runnable save = () ->
                 RecordFile.replace(host.folder(""), FILE, mesh.whereabouts().write(new Encoder()));
         // It may have heard of a move while it waited for its folder to be admitted.
@@ -56,6 +54,12 @@ final class Relocations {
             leaders.relocate(wanted);
             answer.accept(new Encoder().flag(leaders.relocations().contains(wanted)));
         });
+    }
+
+    /** What the member with this data folder knew when it last ran. */
+    public static Whereabouts read(Folder data) {
+        Decoder file = RecordFile.read(data, FILE);
+        return file == null ? Whereabouts.NONE : Whereabouts.read(file);
     }
 
     private boolean hasNews() {

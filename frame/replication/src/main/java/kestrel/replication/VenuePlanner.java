@@ -37,7 +37,7 @@ record VenuePlanner(
     Venue plan(Venue current, long nowNanos) {
         Venue next = relocations.plan(current);
         if (next != null) {
-            group.note("logs the new address of a member that was replaced while its partition had no leader");
+            group.note("logs the new address of a process that was replaced");
             return next;
         }
         next = oldCluster.plan(current, nowNanos);

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
@@ -62,10 +63,15 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
             return nowNanos -> step(peer, nowNanos);
         });
         inspector = made.join();
+        reach(RemoteCluster::holdsLogs);
+    }
+
+    /** Returns once each of these processes has been reached, or has had its time to answer. */
+    public void reach(Predicate<ProcessSpec> wanted) {
         Patience patience = new Patience(CONNECT_TIME);
         List<String> unreached;
         do {
-            unreached = loop.call(() -> processes().stream()
+            unreached = loop.call(() -> processes(wanted).stream()
                     .filter(name -> !inspector.isConnected(name))
                     .toList());
         } while (!unreached.isEmpty() && patience.waitMore(unreached));
@@ -74,7 +80,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     @Override
     public Survey survey() {
         Map<String, CompletableFuture<Optional<ProcessStatus>>> answers = new HashMap<>();
-        for (String process : loop.call(this::processes)) {
+        for (String process : loop.call(() -> processes(RemoteCluster::holdsLogs))) {
             answers.put(process, ask(answer -> inspector.status(process, s -> answer.accept(Optional.ofNullable(s)))));
         }
         Map<String, ProcessStatus> statuses = new HashMap<>();
@@ -175,10 +181,14 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         return inspector.lastRefusal() == null ? "" : "cannot talk to " + inspector.lastRefusal();
     }
 
-    /** Those that hold logs, with any that the funds log has added. On the loop's thread. */
-    private List<String> processes() {
+    private static boolean holdsLogs(ProcessSpec process) {
+        return process.role() != Role.GATEWAY;
+    }
+
+    /** With any that the funds log has added. On the loop's thread. */
+    private List<String> processes(Predicate<ProcessSpec> wanted) {
         return inspector.spec().processes().stream()
-                .filter(process -> process.role() != Role.GATEWAY)
+                .filter(wanted)
                 .map(ProcessSpec::name)
                 .toList();
     }

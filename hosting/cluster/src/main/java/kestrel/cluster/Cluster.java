@@ -141,47 +141,68 @@ public final class Cluster implements AutoCloseable {
         processes.stop(folder.names());
     }
 
-    /** Fails if the processes run and will not talk, as those of another release. */
+    /** Of the processes as the funds log has them. Fails if they run and will not talk, as those of another release. */
     public List<ProcessState> status() {
-        StatusProbe.Answers answers = insist(folder.names());
+        StatusProbe.Answers answers = insist(folder.members());
         if (answers.refusal() != null) {
             throw new CommandException("cannot talk to " + answers.refusal());
         }
-        return states(folder.names(), answers);
+        Venue venue = answers.venue();
+        List<ProcessSpec> current = venue == null ? folder.members() : FolderEdits.current(folder, venue.placement());
+        List<ProcessSpec> unfiled = current.stream()
+                .filter(process -> !folder.members().contains(process))
+                .toList();
+        return states(current, unfiled.isEmpty() ? answers : answers.and(insist(unfiled)));
+    }
+
+    /** Of one that the cluster file may lack, or have elsewhere. */
+    public ProcessState status(ProcessSpec process) {
+        return state(process, insist(List.of(process)));
+    }
+
+    /** Unlike one that is paused, or out of this machine's reach. */
+    public boolean isSurelyDown(ProcessSpec process) {
+        return processes.pid(process.name()).isEmpty() && Listeners.refuses(process);
     }
 
     /** For a decision that rests on a process being down. */
     public List<ProcessState> status(Collection<String> names) {
-        return states(names, insist(names));
+        return states(filed(names), insist(filed(names)));
     }
 
     /** Only its answer shows that another machine's process runs, and on a busy host TLS alone can take seconds. */
-    private StatusProbe.Answers insist(Collection<String> names) {
-        StatusProbe.Answers first = ask(names, STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
+    private StatusProbe.Answers insist(List<ProcessSpec> wanted) {
+        StatusProbe.Answers first = ask(wanted, STATUS_PATIENCE.multipliedBy(ThisMachine.crowding(folder.file())));
         boolean toolIsSlow = first.statuses().isEmpty();
         return Listeners.askAgain(
                 first,
-                names.stream()
-                        .map(folder::member)
-                        .filter(member -> !ThisMachine.hosts(member)
+                wanted.stream()
+                        .filter(member -> !isOwn(member)
                                 || (toolIsSlow && processes.pid(member.name()).isPresent()))
                         .toList(),
-                slow -> ask(slow, LISTENERS_PATIENCE));
+                slow -> ask(
+                        wanted.stream()
+                                .filter(process -> slow.contains(process.name()))
+                                .toList(),
+                        LISTENERS_PATIENCE));
     }
 
     /** Returns as soon as all have answered, and at the latest after {@code patience}. */
     public List<ProcessState> status(Collection<String> names, Duration patience) {
-        return states(names, ask(names, patience));
+        return states(filed(names), ask(filed(names), patience));
     }
 
-    private List<ProcessState> states(Collection<String> names, StatusProbe.Answers answers) {
-        return names.stream().map(name -> state(folder.member(name), answers)).toList();
+    private List<ProcessSpec> filed(Collection<String> names) {
+        return names.stream().map(folder::member).toList();
+    }
+
+    private List<ProcessState> states(List<ProcessSpec> wanted, StatusProbe.Answers answers) {
+        return wanted.stream().map(process -> state(process, answers)).toList();
     }
 
     /** As far as these processes tell: by name, the pairs in an auction, each with the end of its breaker's pause or zero. */
     public Map<String, Long> auctions(Collection<String> names) {
-        List<String> asked = worthAsking(names);
-        return loop.await(loop.call(() -> probe.auctions(folder.members(), asked, STATUS_PATIENCE.toNanos())));
+        return loop.await(loop.call(() -> probe.auctions(folder.members(), names, STATUS_PATIENCE.toNanos())));
     }
 
     /** Empty if no funds member answers. */
@@ -199,24 +220,29 @@ public final class Cluster implements AutoCloseable {
 
     private <T> List<T> callMembers(
             MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
-        List<String> members = folder.members(Role.FUNDS).stream()
+        List<ProcessSpec> members = folder.members(Role.FUNDS).stream()
                 .filter(member -> member.partition() == 0)
-                .map(ProcessSpec::name)
                 .toList();
         Set<String> reached = insist(members).statuses().keySet();
         return loop.await(loop.call(() -> probe.call(reached, type, question, reader, patience)));
     }
 
-    private StatusProbe.Answers ask(Collection<String> names, Duration patience) {
-        List<String> asked = worthAsking(names);
+    private StatusProbe.Answers ask(List<ProcessSpec> wanted, Duration patience) {
+        List<String> asked = worthAsking(wanted);
         return loop.await(loop.call(() -> probe.ask(folder.members(), asked, patience.toNanos())));
     }
 
     /** A process of this machine that holds no lock is down. */
-    private List<String> worthAsking(Collection<String> names) {
-        return names.stream()
-                .filter(name -> processes.pid(name).isPresent() || !ThisMachine.hosts(folder.member(name)))
+    private List<String> worthAsking(List<ProcessSpec> wanted) {
+        return wanted.stream()
+                .filter(process -> processes.pid(process.name()).isPresent() || !isOwn(process))
+                .map(ProcessSpec::name)
                 .toList();
+    }
+
+    /** Whether it would run from this folder. */
+    private boolean isOwn(ProcessSpec process) {
+        return ThisMachine.hosts(process) && folder.members().contains(process);
     }
 
     @Override
@@ -230,7 +256,7 @@ public final class Cluster implements AutoCloseable {
                 .find(member.name())
                 .filter(asked -> !asked.address().equals(member.address()))
                 .isPresent();
-        ProcessStatus status = (pid.isEmpty() || answerIsSuccessors) && ThisMachine.hosts(member)
+        ProcessStatus status = (pid.isEmpty() || answerIsSuccessors) && isOwn(member)
                 ? null
                 : answers.statuses().get(member.name());
         boolean tellsShards =

@@ -317,9 +317,9 @@ public final class ClusterFolder {
     }
 
     /** Makes the releases that lack a finalized upgrade refuse the whole folder. It waits for one sync. */
-    public void shutOutReleasesBefore(Rulebook active) {
+    public void shutOutReleasesBefore(Rulebook active, Consumer<String> onFailure) {
         if (!Rulebook.BASE.includes(active)) {
-            FolderVersion.raise(path.resolve(CLUSTER_FILE), active);
+            FolderVersion.follow(path.resolve(CLUSTER_FILE), active, onFailure);
         }
     }
 

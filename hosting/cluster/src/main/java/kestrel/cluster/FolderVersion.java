@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.protocol.Rulebook;
@@ -25,6 +26,15 @@ final class FolderVersion {
     /** Releases up to 0.4.0 had version 1. */
     static int of(Rulebook rulebook) {
         return Math.max(1, rulebook.ordinal() - Rulebook.V0_4.ordinal() + 1);
+    }
+
+    /** For an activation that has committed. The log and the links shut earlier releases out too, so a failure stops nothing. */
+    static void follow(Path file, Rulebook active, Consumer<String> onFailure) {
+        try {
+            raise(file, active);
+        } catch (CommandException e) {
+            onFailure.accept(e.getMessage() + "; each process that starts from it will try again");
+        }
     }
 
     /**

@@ -1,9 +1,11 @@
 package kestrel.cluster;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,15 +37,26 @@ final class Listeners {
                 .toList();
     }
 
+    /** Whether its machine says that nothing listens there. */
+    static boolean refuses(ProcessSpec process) {
+        return failureToConnect(process)
+                .filter(ConnectException.class::isInstance)
+                .isPresent();
+    }
+
     private static boolean listens(ProcessSpec process) {
+        return failureToConnect(process).isEmpty();
+    }
+
+    private static Optional<IOException> failureToConnect(ProcessSpec process) {
         try (Socket socket = new Socket()) {
             socket.connect(
                     new InetSocketAddress(
                             process.address().host(), process.address().port()),
                     CONNECT_MILLIS);
-            return true;
-        } catch (IOException _) {
-            return false;
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(e);
         }
     }
 }

@@ -37,8 +37,12 @@ public record ProcessState(
         if (status == null) {
             return pid.isPresent() ? Health.RECOVERING : Health.DOWN;
         }
+        return isLive(status) ? Health.LIVE : Health.RECOVERING;
+    }
+
+    public static boolean isLive(ProcessStatus status) {
         boolean mending = status.services().stream().anyMatch(service -> service.wholeness() == Wholeness.LOG_HOLE);
-        return status.live() && !mending && status.warming() != Warming.BEFORE_LIVE ? Health.LIVE : Health.RECOVERING;
+        return status.live() && !mending && status.warming() != Warming.BEFORE_LIVE;
     }
 
     /** Whether it has caught up, although it may not be warm yet. */

@@ -108,6 +108,7 @@ public final class Node implements Agent {
             owesArchive = services::owesArchive;
             status = services::status;
         }
+        UnloggedLeases.serve(mesh);
         mesh.onCall(MessageType.VITALS, (_, answer) -> {
             Encoder out = new Encoder();
             vitals().write(out);
@@ -148,7 +149,7 @@ public final class Node implements Agent {
 
     /** For a spare whose machine may take the place of a lost funds member's. */
     public void offerMachine(MemberReplacement.Starter starter) {
-        MemberReplacement.serve(mesh, starter);
+        MemberReplacement.serve(mesh, leaders, starter);
     }
 
     /** See {@link Leaders#onActive}. */

@@ -89,8 +89,8 @@ public final class Growth {
 
     /** Gives a process that has stopped another address. It then copies its data from its peers. */
     public ProcessSpec replace(String name, Place place) {
-        ProcessSpec old = site.folder.member(name);
-        if (site.cluster.status(List.of(name)).getFirst().health() != ProcessState.Health.DOWN) {
+        ProcessSpec old = site.process(name);
+        if (site.cluster.status(old).health() != ProcessState.Health.DOWN) {
             throw new CommandException(name + " still runs; stop it first, after kestrel ready-to-stop " + name);
         }
         return enrol(old.movedTo(
@@ -101,10 +101,7 @@ public final class Growth {
     /** Moves a process's twins away, stops it if it runs here, and takes it out of the cluster file. */
     public ProcessSpec remove(String name) {
         List<ProcessSpec> known = site.processes();
-        ProcessSpec process = known.stream()
-                .filter(member -> member.name().equals(name))
-                .findFirst()
-                .orElseGet(() -> site.folder.member(name));
+        ProcessSpec process = site.process(name);
         List<ProcessSpec> rest =
                 known.stream().filter(member -> !member.name().equals(name)).toList();
         long peers =
@@ -125,7 +122,7 @@ public final class Growth {
         }
         IsolationPause.during(site, () -> {
             carryOut(moves);
-            Readiness.await(site, name);
+            Readiness.awaitRemoval(site, name);
             site.operate(new Dismiss(name));
             site.cluster.processes().stop(List.of(name));
         });

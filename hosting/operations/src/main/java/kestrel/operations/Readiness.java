@@ -42,27 +42,45 @@ public final class Readiness {
     private final Site site;
     private final Survey survey;
     private final Map<String, QuorumView> outlooks = new TreeMap<>();
+    private final UnloggedPermits unlogged;
 
-    private Readiness(Site site) {
+    private Readiness(Site site, UnloggedPermits unlogged) {
         this.site = site;
+        this.unlogged = unlogged;
         survey = site.survey();
-        for (ProcessSpec member : site.folder.members(Role.FUNDS)) {
+        for (String member : processes(Role.FUNDS)) {
             site.remote
-                    .call(member.name(), MessageType.QUORUM_VIEW, new Encoder(), QuorumView::read)
-                    .ifPresent(outlook -> outlooks.put(member.name(), outlook));
+                    .call(member, MessageType.QUORUM_VIEW, new Encoder(), QuorumView::read)
+                    .ifPresent(outlook -> outlooks.put(member, outlook));
         }
     }
 
     /** Fails, with the reason, if the site's time runs out first. */
     public static void await(Site site, String name) {
-        ProcessSpec process = site.folder.member(name);
+        await(site, name, false);
+    }
+
+    /** The same, for a process that is dismissed at once, and so needs no lease if it is silent. */
+    static void awaitRemoval(Site site, String name) {
+        await(site, name, true);
+    }
+
+    private static void await(Site site, String name, boolean stopsAtOnce) {
+        ProcessSpec process = site.process(name);
         Predicate<Wholeness> enough = enoughToLose(site, process);
+        UnloggedPermits unlogged = begin(site);
         site.await("the others to cover for " + name, () -> {
-            Readiness now = new Readiness(site);
+            Readiness now = new Readiness(site, unlogged);
             return now.obstacle(process)
                     .or(() -> now.dataObstacle(process, enough))
-                    .or(() -> now.leaseObstacle(process));
+                    .or(() -> now.leaseObstacle(process, stopsAtOnce));
         });
+    }
+
+    /** A gateway whose link has yet to open would pass for one that holds no lease. */
+    private static UnloggedPermits begin(Site site) {
+        site.remote.reach(process -> process.role() == Role.GATEWAY);
+        return new UnloggedPermits(site);
     }
 
     /** No part of a bucket goes with a process. But its host's folder may have what has yet to be moved there, unknown to any process. */
@@ -80,8 +98,9 @@ public final class Readiness {
      */
     static List<String> awaitRestart(Site site, List<String> names) {
         List<String> ready = new ArrayList<>();
+        UnloggedPermits unlogged = begin(site);
         site.await("the others to cover for " + names.getFirst(), () -> {
-            Readiness now = new Readiness(site);
+            Readiness now = new Readiness(site, unlogged);
             List<String> obstacles = new ArrayList<>();
             for (String name : names) {
                 now.restartObstacle(site.folder.member(name)).ifPresentOrElse(obstacles::add, () -> ready.add(name));
@@ -94,7 +113,7 @@ public final class Readiness {
     private Optional<String> restartObstacle(ProcessSpec process) {
         return obstacle(process)
                 .or(() -> isLive(List.of(process.name())) ? dataObstacle(process, Wholeness::hasLog) : Optional.empty())
-                .or(() -> leaseObstacle(process));
+                .or(() -> leaseObstacle(process, true));
     }
 
     private boolean serves(ProcessSpec process) {
@@ -117,18 +136,32 @@ public final class Readiness {
                         .noneMatch(outlook -> outlook != null && outlook.hasMarkedOut(process.name()));
     }
 
-    /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease if it can. */
-    private Optional<String> leaseObstacle(ProcessSpec process) {
-        if (survey.isOfStandby()) {
-            return Optional.empty();
-        }
+    /** A process that serves nobody is no cover, and needs none. But it may come to be one, so it takes a lease too. */
+    private Optional<String> leaseObstacle(ProcessSpec process, boolean stopsAtOnce) {
         String name = process.name();
+        if (process.role() == Role.GATEWAY
+                ? statusNow(name).isEmpty()
+                : Site.status(survey, name).isEmpty()) {
+            return Site.unless(
+                    site.cluster.isSurelyDown(process) || (stopsAtOnce && !isHeardByFunds(name)),
+                    name + " does not answer, but may still run; if it hangs, kill it");
+        }
         StopPermit permit = new StopPermit(site, survey);
         if (!serves(process)) {
             var _ = permit.obstacle(name, List.of());
-            return Optional.empty();
+            return unlogged.obstacle(name, List.of());
         }
-        return permit.obstacle(name, covers(process, permit)).or(() -> maintenanceObstacle(process));
+        List<String> covers = covers(process, permit);
+        return survey.isOfStandby()
+                ? unlogged.obstacle(name, covers)
+                : unlogged.rivalAmong(covers)
+                        .or(() -> permit.obstacle(name, covers))
+                        .or(() -> maintenanceObstacle(process));
+    }
+
+    private boolean isHeardByFunds(String name) {
+        return outlooks.values().stream()
+                .anyMatch(outlook -> outlook.processes().containsKey(name));
     }
 
     /** Those that must not stop while this process does. */
@@ -137,7 +170,7 @@ public final class Readiness {
         if (process.role() == Role.GATEWAY) {
             List<String> others = otherGateways(name);
             return others.stream()
-                    .filter(other -> !permit.isLeased(other) && isLive(List.of(other)))
+                    .filter(other -> !permit.isLeased(other) && !unlogged.isLeased(other) && isLive(List.of(other)))
                     .findFirst()
                     .map(List::of)
                     .orElse(others);
@@ -152,14 +185,13 @@ public final class Readiness {
 
     /** Relays cover for each other. And the links that a relay's stop breaks may be those of a shard's only running twin. */
     private Stream<List<String>> relayGroups() {
-        List<String> relays = Relays.of(site.folder.spec());
+        List<String> relays = Relays.of(survey.wiring().spec());
         Predicate<String> answers = survey.processes()::containsKey;
         return Stream.concat(
                 Stream.of(relays),
                 relays.stream()
                         .filter(answers)
-                        .flatMap(relay -> site.folder.members(Role.MATCHING).stream()
-                                .map(ProcessSpec::name)
+                        .flatMap(relay -> processes(Role.MATCHING).stream()
                                 .filter(answers)
                                 .map(matching -> List.of(relay, matching))));
     }
@@ -174,9 +206,16 @@ public final class Readiness {
                 "it has yet to tell a leader that it is in maintenance");
     }
 
-    private List<String> otherGateways(String name) {
-        return site.folder.members(Role.GATEWAY).stream()
+    /** As the funds log has them, since this host's cluster file may lack some. */
+    private List<String> processes(Role role) {
+        return survey.wiring().spec().processes().stream()
+                .filter(process -> process.role() == role)
                 .map(ProcessSpec::name)
+                .toList();
+    }
+
+    private List<String> otherGateways(String name) {
+        return processes(Role.GATEWAY).stream()
                 .filter(other -> !other.equals(name))
                 .toList();
     }
@@ -246,7 +285,7 @@ public final class Readiness {
 
     /** The links of both twins of a shard would break together if they both went through this relay. */
     private Optional<String> relayObstacle(String name) {
-        List<String> relays = Relays.of(site.folder.spec());
+        List<String> relays = Relays.of(survey.wiring().spec());
         if (!relays.contains(name) || !survey.processes().containsKey(name)) {
             return Optional.empty();
         }
@@ -269,7 +308,11 @@ public final class Readiness {
     }
 
     private boolean isLive(List<String> anyOf) {
-        return site.cluster.status(anyOf).stream().anyMatch(state -> state.health() == ProcessState.Health.LIVE);
+        return anyOf.stream().flatMap(name -> statusNow(name).stream()).anyMatch(ProcessState::isLive);
+    }
+
+    private Optional<ProcessStatus> statusNow(String name) {
+        return site.remote.call(name, MessageType.STATUS, new Encoder(), ProcessStatus::read);
     }
 
     private Optional<String> memberObstacle(ProcessSpec member) {

@@ -114,6 +114,13 @@ public final class Site implements AutoCloseable {
         return FolderEdits.current(folder, survey().wiring().venue().placement());
     }
 
+    ProcessSpec process(String name) {
+        return processes().stream()
+                .filter(process -> process.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> folder.member(name));
+    }
+
     /** Where a command notes what a rerun on this host must finish. It is the one part that is not copied to other hosts. */
     Folder notes() {
         return new Folder(

@@ -16,7 +16,7 @@ final class StopPermit {
     private static final Duration PROMISED = Duration.ofSeconds(60);
 
     /** The rest is for the checks that follow the grant. */
-    private static final Duration TERM = Duration.ofSeconds(90);
+    static final Duration TERM = Duration.ofSeconds(90);
 
     private final Site site;
     private final Survey survey;
@@ -51,8 +51,12 @@ final class StopPermit {
                 .toList();
         boolean holdsOne = ahead.size() < logged.size();
         return request.rivalAmong(ahead)
-                .map(rival -> rival + " has been told that it can stop, and has yet to come back")
+                .map(StopPermit::describeRival)
                 .or(() -> holdsOne ? Optional.empty() : Optional.of(ask(request)));
+    }
+
+    static String describeRival(String rival) {
+        return rival + " has been told that it can stop, and has yet to come back";
     }
 
     private String ask(StopRequest request) {

@@ -2,6 +2,8 @@ package kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +44,56 @@ class StopLeaseTest {
             second.forEach(name -> cluster.succeed("ready-to-stop", name));
             cluster.trade(10);
         }
+    }
+
+    @Test
+    void anOlderClusterFileHidesNoProcessAndAPausedOneGetsNoYes() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir, "--gateways=1")) {
+            cluster.upAndFund();
+            String earlier = Files.readString(dir.resolve("cluster.toml"));
+            cluster.succeed("process add gateway");
+            String current = Files.readString(dir.resolve("cluster.toml"));
+            cluster.succeed("ready-to-stop", "gateway-1");
+            try {
+                Files.writeString(dir.resolve("cluster.toml"), earlier);
+                awaitRefusal(cluster, "gateway-0", "gateway-1 has been told that it can stop");
+                TestCluster.await(() -> cluster.succeed("status").contains("gateway-1"));
+            } finally {
+                Files.writeString(dir.resolve("cluster.toml"), current);
+            }
+
+            cluster.handle.processes().pause(List.of("funds-2"));
+            try {
+                awaitRefusal(cluster, "funds-2", "funds-2 does not answer, but may still run");
+            } finally {
+                cluster.handle.processes().kill(List.of("funds-2"));
+            }
+            cluster.succeed("ready-to-stop", "funds-2");
+        }
+    }
+
+    @Test
+    void atAStandbyTooOnlyOneOfTwoMayStop() {
+        try (TestCluster live = new TestCluster(dir.resolve("live"))) {
+            live.upAndFund();
+            live.succeed("standby init", "--out=" + dir.resolve("standby"), "--witness=" + dir.resolve("witness"));
+            try (TestCluster standby = new TestCluster(ClusterFolder.open(dir.resolve("standby")))) {
+                standby.succeed("up");
+                standby.succeed("ready-to-stop", "funds-1");
+                awaitRefusal(standby, "funds-2", "funds-1 has been told that it can stop");
+
+                standby.succeed("restart", "funds-1");
+                standby.succeed("ready-to-stop", "funds-2");
+            }
+        }
+    }
+
+    private static void awaitRefusal(TestCluster cluster, String process, String reason) {
+        TestCluster.await(() -> {
+            Invocation asked = cluster.run("ready-to-stop", process, "--timeout=0.2");
+            assertThat(asked.code()).isNotZero();
+            return asked.err().contains(reason);
+        });
     }
 
     @Test

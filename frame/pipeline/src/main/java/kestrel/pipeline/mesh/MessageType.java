@@ -66,6 +66,8 @@ public enum MessageType {
     ASK_UPTIME,
     /** Gives the leader of partition 0 a {@link StopRequest}. */
     ASK_STOP_LEASE,
+    /** Has a process keep a lease to stop, for an asker and a time if those are given. The answer says whether it has any. */
+    KEEP_STOP_LEASE,
     /** Gives the leader of partition 0 the ends of a backup that a process has taken. */
     NOTE_BACKUP,
     /** Asks a process to trim nothing while the caller's link stays open, unless a disk runs short. */

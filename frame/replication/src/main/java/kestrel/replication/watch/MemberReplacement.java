@@ -10,6 +10,7 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
+import kestrel.pipeline.mesh.Whereabouts.Incarnation;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -18,6 +19,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Worker;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Membership;
@@ -35,10 +37,10 @@ public final class MemberReplacement {
     /** A spare's way to run another process on its machine. Both calls block. */
     public interface Starter {
         /** Why it could not run there, or an empty text. */
-        String obstacle(Enrolment member);
+        String obstacle(Enrolment member, Placement logged);
 
         /** Returns why it has not started, or an empty text. */
-        String start(Enrolment member);
+        String start(Enrolment member, Placement logged, Incarnation incarnation);
     }
 
     private final Group group;
@@ -61,13 +63,21 @@ public final class MemberReplacement {
     }
 
     /** For a spare. */
-    public static void serve(Mesh mesh, Starter starter) {
+    public static void serve(Mesh mesh, Leaders leaders, Starter starter) {
         Worker worker = mesh.platform().newWorker("starter");
         mesh.onCall(MessageType.HOST_MEMBER, (question, answer) -> {
             boolean starts = question.flag();
             Enrolment member = Enrolment.read(question);
+            Venue venue = leaders.venue();
+            if (venue == null) {
+                answer.accept(new Encoder().text("it has yet to hear from funds"));
+                return;
+            }
+            Incarnation incarnation = mesh.whereabouts().incarnation(member.name());
             worker.submit(
-                    () -> starts ? starter.start(member) : starter.obstacle(member),
+                    () -> starts
+                            ? starter.start(member, venue.placement(), incarnation)
+                            : starter.obstacle(member, venue.placement()),
                     why -> answer.accept(new Encoder().text(why)));
         });
     }

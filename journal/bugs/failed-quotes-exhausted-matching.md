@@ -6,11 +6,12 @@
 
 **Cause.** A failed quote counted as a cancel, of which two million may wait, but kept its levels. What waits behind a giant step is in the shard's heap, and the backlog did not follow that heap.
 
-**Fix.** A failed or outdated quote is refused once the shard's backlog has reached that for quotes, unless it is the first to pull a ladder. The backlog is lowered to fit the spare part of the smallest matching heap.
+**Fix.** A failed or outdated quote is refused once the shard's backlog has reached that for quotes, unless it is the first to pull a ladder. The backlog is lowered to one request for each 4 KiB of the smallest matching heap.
+A first try allowed four times as many there, and 39 MB of quotes still ended the twins. By reading, that is because a snapshot copies what waits several times.
 Dropping the levels would have taken what was asked for out of `history`, and out of the check that a copy is the same request.
 
-**Cost.** A matching heap under 1 GiB, or more than three partitions with the default one, has a shorter backlog, and so refuses sooner in a burst.
+**Cost.** A matching heap under 4 GiB, or more than three partitions with the default one, has a shorter backlog, and so refuses sooner in a burst.
 
-**Not covered.** The room is for one shard of a process at a time. Several with giant steps or set aside, all with full backlogs, can still exceed it.
+**Not covered.** That room is not taken from the tables', and is for one shard of a process at a time. By arithmetic, full books beside a full backlog of the largest requests, or several such backlogs, can still exceed the heap.
 
 **Test.** `QuoteBacklogTest.quotesThatFailOrAreOutdatedTakeAQuotesRoomUnlessTheyPullALadder` and `theBacklogFitsASmallHeap`.

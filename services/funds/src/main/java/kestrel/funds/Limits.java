@@ -51,8 +51,8 @@ public record Limits(
     /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
     static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;
 
-    /** For each request of a shard's backlog: two with labels, and an eighth as many quotes. All may wait in the shard's heap. */
-    private static final int BACKLOG_BYTES = 512;
+    /** Of heap for each request of a shard's backlog. All may wait there behind a giant step, and a snapshot copies them several times. */
+    private static final int BACKLOG_BYTES = 4096;
 
     /** With less, a shard that keeps up would be refused. */
     private static final int LEAST_BACKLOG = 1 << 16;
@@ -100,7 +100,7 @@ public record Limits(
         // Each order may yet open a balance by trading.
         double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
         long resting = (long) (room(heaps.matching()) / RESTING_ORDER_BYTES) / heaps.partitions();
-        double waiting = (heaps.matching() - room(heaps.matching())) / BACKLOG_BYTES / heaps.partitions();
+        double waiting = (double) heaps.matching() / BACKLOG_BYTES / heaps.partitions();
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,

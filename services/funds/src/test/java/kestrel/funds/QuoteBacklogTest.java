@@ -44,7 +44,7 @@ class QuoteBacklogTest extends Story {
     void theBacklogFitsASmallHeap() {
         long large = 25L << 30;
         assertThat(Limits.DEFAULT.fitting(new Heaps(large, 256 << 20, large, 1)).shardBacklog())
-                .isEqualTo(Limits.DEFAULT.shardBacklog() / 4);
+                .isEqualTo(Limits.DEFAULT.shardBacklog() / 16);
     }
 
     @Test

@@ -57,7 +57,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
     private static final String MOVED =
             "the venue has moved to another site, so this one confirms nothing more. To make it the new"
-                    + " standby, run kestrel standby init there, with this folder as --out";
+                    + " standby, run kestrel standby init there, with this folder as --out. If it was a restored venue that ended it,"
+                    + " in a rehearsal, see the runbooks";
 
     final Group group;
     final Leaders leaders;

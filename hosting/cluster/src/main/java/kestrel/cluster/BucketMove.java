@@ -154,7 +154,7 @@ public final class BucketMove {
     }
 
     /** Twins race to store a segment, and the loser must not replace what the winner has already relied on. */
-    private static void probe(BucketDisk bucket) {
+    static void probe(BucketDisk bucket) {
         bucket.list(PROBE);
         String local = PROBE + "/" + UUID.randomUUID();
         String stored = local + ".txt";
@@ -164,7 +164,8 @@ public final class BucketMove {
             // The first may be repeated after an error, and then meets its own object.
             var _ = bucket.putIfAbsent(stored, probe);
             if (bucket.putIfAbsent(stored, probe)) {
-                throw new CommandException("the server ignores If-None-Match, so twins could overwrite each other");
+                throw new CommandException(
+                        "the server ignores If-None-Match, so two writers could overwrite each other");
             }
         } finally {
             bucket.delete(local);

@@ -211,11 +211,9 @@ public final class Cluster implements AutoCloseable {
         return said.isEmpty() ? Optional.empty() : Optional.of(new SitesView(said));
     }
 
-    /** Asks every funds member, and returns why it cannot be, if one says so. */
-    public Optional<String> changeSites(SiteRequest request) {
-        return callMembers(MessageType.CHANGE_SITES, request.write(), Decoder::text, LISTENERS_PATIENCE).stream()
-                .filter(why -> !why.isEmpty())
-                .findFirst();
+    /** Asks every funds member, and returns the answers of those that gave one. */
+    public List<String> changeSites(SiteRequest request) {
+        return callMembers(MessageType.CHANGE_SITES, request.write(), Decoder::text, LISTENERS_PATIENCE);
     }
 
     private <T> List<T> callMembers(

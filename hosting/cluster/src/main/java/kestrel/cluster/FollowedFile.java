@@ -19,19 +19,31 @@ import kestrel.replication.site.SiteSpec;
  * @param secret the followed site's
  * @param origin its first secret, by which its folder is known
  * @param members its funds members
+ * @param twins the standby's own placement, which must not change with its addresses. Empty in an earlier release's file
  */
-record FollowedFile(long pairing, String witness, String secret, String origin, List<ProcessSpec> members) {
+record FollowedFile(
+        long pairing,
+        String witness,
+        String secret,
+        String origin,
+        List<ProcessSpec> members,
+        List<List<String>> twins) {
     static final String CREDENTIAL = "followed";
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
-            toml.only("version", "pairing", "witness", "secret", "origin", "member");
+            toml.only("version", "pairing", "witness", "secret", "origin", "member", "twins");
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
                     toml.text("witness"),
                     toml.text("secret"),
                     toml.text("origin"),
-                    toml.tables("member").stream().map(FollowedFile::readMember).toList());
+                    toml.tables("member").stream().map(FollowedFile::readMember).toList(),
+                    toml.has("twins")
+                            ? toml.tables("twins").stream()
+                                    .map(FollowedFile::readTwins)
+                                    .toList()
+                            : List.of());
         });
     }
 
@@ -54,7 +66,7 @@ record FollowedFile(long pairing, String witness, String secret, String origin, 
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
-                        StandbyFolder.twins(folder),
+                        file.twins.isEmpty() ? StandbyFolder.twins(folder) : file.twins,
                         () -> witnesses.apply(file.witness)));
     }
 
@@ -76,7 +88,20 @@ record FollowedFile(long pairing, String witness, String secret, String origin, 
                     address = "%s"
                     """.formatted(member.name(), member.partition(), member.address()));
         }
+        for (List<String> holders : twins) {
+            toml.append("""
+
+                    [[twins]]
+                    first = "%s"
+                    second = "%s"
+                    """.formatted(holders.getFirst(), holders.getLast()));
+        }
         DurableFiles.write(standby.credentialFile(CREDENTIAL), toml.toString(), DurableFiles.PRIVATE);
+    }
+
+    private static List<String> readTwins(TomlFile toml) {
+        toml.only("first", "second");
+        return List.of(toml.text("first"), toml.text("second"));
     }
 
     private static ProcessSpec readMember(TomlFile toml) {

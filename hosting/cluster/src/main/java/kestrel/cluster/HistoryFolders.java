@@ -66,9 +66,10 @@ public final class HistoryFolders {
                 .toList();
     }
 
-    /** Says so if a twin is about to start for the first time, and the ledger that its restore left in the archive is not there. */
+    /** Says so if a twin is about to start for the first time, and the ledger that a restore or {@code standby init} left in the archive is not there. */
     static Optional<String> missingLedger(ClusterFolder folder, List<String> processes) {
-        boolean needed = folder.file().history() != History.UNKNOWN
+        boolean isStandby = folder.file().site() > 0;
+        boolean needed = (isStandby || folder.file().history() != History.UNKNOWN)
                 && new ArchivePlace(folder).bucket().isEmpty()
                 && processes.stream()
                         .anyMatch(name -> Files.notExists(folder.outputFile(name)) && folder.ledgerStart(name) > 0);
@@ -82,6 +83,11 @@ public final class HistoryFolders {
                     : Optional.empty();
         }
         Path ledger = folder.archiveDir().resolve(ArchivePlace.LEDGER);
+        if (needed && isStandby && Files.notExists(ledger)) {
+            return Optional.of(
+                    "the older part of the ledger is not in " + ledger + ". Copy all that is in archive/ of the"
+                            + " folder that standby init made onto this site's archive storage first");
+        }
         return needed && Files.notExists(ledger)
                 ? Optional.of("the restore left the older part of the ledger in " + ledger + ", which is not there."
                         + " Storage that is mounted at archive/ hides it: copy "

@@ -40,10 +40,11 @@ public final class StandbyFolder {
             ClusterFolder live, List<ProcessSpec> liveProcesses, int number, Path path, @Nullable ClusterPlan plan) {
         this.live = live;
         predecessor = ClusterFolder.exists(path) ? ClusterFolder.open(path) : null;
-        if (predecessor != null ? !tookOverFrom(live, predecessor) : holdsAnything(path)) {
+        if (predecessor != null ? !tookOverFrom(live, withCredentials(predecessor)) : holdsAnything(path)) {
             throw new CommandException(
                     path + " is neither empty nor the folder of the site that this one took over from");
         }
+        ownParts(path).forEach(this::requireMovable);
         List<ProcessSpec> members =
                 plan == null && predecessor != null ? predecessor.members() : mirror(liveProcesses, plan);
         if (plan == null && predecessor == null && ClusterFile.leavesLoopback(liveProcesses)) {
@@ -64,7 +65,7 @@ public final class StandbyFolder {
         standby = new ClusterFolder(path, live.file().ofStandby(number, members));
     }
 
-    /** A standby keeps its first placement until it is promoted. */
+    /** The placement with which a standby is made. It keeps that until it is promoted. */
     public static List<List<String>> twins(ClusterFolder standby) {
         return Placer.place(standby.members(), standby.file().shards() + 1).twins();
     }
@@ -97,7 +98,8 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds).write(standby);
+                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby))
+                        .write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
@@ -113,7 +115,7 @@ public final class StandbyFolder {
     /** Its disks are the only record of what a forced promotion lost. The cluster file goes last, so that a rerun finishes this. */
     private void setAside(ClusterFolder old) throws IOException {
         new LocalProcesses(old).stop(old.names());
-        Path kept = old.path().resolve(FORMER + live.file().site());
+        Path kept = keptIn(old.path());
         Path file = old.path().resolve(ClusterFolder.CLUSTER_FILE);
         FolderDisk.createFolders(kept);
         for (Path part : ownParts(old.path()).stream()
@@ -123,6 +125,26 @@ public final class StandbyFolder {
         }
         new FolderDisk(kept).syncFolder("");
         Progress.say("the old site's files are now in " + kept);
+    }
+
+    private Path keptIn(Path old) {
+        return old.resolve(FORMER + live.file().site());
+    }
+
+    /** A run that was cut short may have moved them. */
+    private ClusterFolder withCredentials(ClusterFolder old) {
+        return Files.exists(old.path().resolve(ClusterFolder.CREDENTIALS))
+                ? old
+                : new ClusterFolder(keptIn(old.path()), old.file());
+    }
+
+    private void requireMovable(Path part) {
+        if (!Files.isSymbolicLink(part) && new FolderDisk(part).isMounted()) {
+            throw new CommandException(
+                    "the old site's storage is mounted at " + part + ", and the standby needs its own."
+                            + " Run kestrel down there, unmount it, and run this again. For standby losses, then mount it at "
+                            + keptIn(part.resolveSibling("")).resolve(part.getFileName()));
+        }
     }
 
     private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {

@@ -41,6 +41,17 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         return new WitnessPlace(path.toString(), null);
     }
 
+    /** Fails if a bucket's server would let both a detach and a promotion write the one verdict. */
+    public void probe(ClusterFolder site) {
+        try {
+            if (bucketFile != null) {
+                BucketMove.probe(bucket(site, TomlFile.read(bucketFile, ArchivePlace::read)));
+            }
+        } catch (UncheckedIOException e) {
+            throw new CommandException("the witness cannot be used: " + e.getMessage(), e);
+        }
+    }
+
     /** Gives a site's folder the bucket's keys, if there are any. */
     public void install(ClusterFolder site) {
         Path file = site.credentialFile(CREDENTIAL);
@@ -51,6 +62,10 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
+    }
+
+    private static BucketDisk bucket(ClusterFolder site, BucketSpec spec) {
+        return new BucketDisk(spec, new FolderDisk(site.path().resolve("run").resolve(CREDENTIAL)));
     }
 
     /** Throws {@code UncheckedIOException} if this host cannot. */
@@ -64,8 +79,7 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
             if (!bucket.toString().equals(name)) {
                 throw new CommandException(file + " does not name " + name);
             }
-            return new BucketDisk(
-                    bucket, new FolderDisk(site.path().resolve("run").resolve(CREDENTIAL)));
+            return bucket(site, bucket);
         } catch (CommandException e) {
             throw new UncheckedIOException(e.getMessage() + "; copy it from the operator's folder", new IOException(e));
         }

@@ -15,6 +15,8 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
@@ -49,19 +51,51 @@ public final class Losses {
         DETAIL,
         REFERENCE,
         MAKER_FEE,
-        TAKER_FEE
+        TAKER_FEE,
+        TARGET_CLIENT_ORDER_ID
     }
 
     public static final String HEADER =
             Arrays.stream(Column.values()).map(Words::of).collect(Collectors.joining(","));
 
-    private static final Set<Removal> BY_TIME = Set.of(Removal.EXPIRY, Removal.EXPIRY_TIMER, Removal.DISCONNECT);
+    /** What the new site would do again by itself. */
+    private static final Set<Removal> EXPIRIES = Set.of(Removal.EXPIRY, Removal.EXPIRY_TIMER);
+
+    /** Tells a trade from any other that a site might make under its number. */
+    record Match(
+            int pair,
+            long tradeSeq,
+            long taker,
+            long takerOrder,
+            long maker,
+            long makerOrder,
+            long price,
+            long quantity) {
+        static Match of(Request taker, Trade trade) {
+            return new Match(
+                    taker.pair,
+                    trade.tradeSeq,
+                    taker.account,
+                    taker.order(),
+                    trade.makerAccount,
+                    trade.makerOrder,
+                    trade.price,
+                    trade.quantity);
+        }
+    }
 
     private final Markets markets;
+    private final boolean keepsOrders;
     private final List<List<Object>> rows = new ArrayList<>();
     private final Map<String, Long> counts = new TreeMap<>();
 
+    /** For a restore, which cancels every order. */
     Losses(Listing listing) {
+        this(listing, false);
+    }
+
+    Losses(Listing listing, boolean keepsOrders) {
+        this.keepsOrders = keepsOrders;
         markets = new Markets(listing);
     }
 
@@ -77,21 +111,21 @@ public final class Losses {
 
     /** An entry of a shard's log. */
     void addResults(long stamp, Decoder entry) {
-        addResults(stamp, entry, true);
+        addResults(stamp, entry, true, Set.of());
     }
 
-    /** The same, for one whose slice has been added. */
-    void addTrades(long stamp, Decoder entry) {
-        addResults(stamp, entry, false);
+    /** The same, for one whose slice has been added. It leaves out the trades that are kept. */
+    void addTrades(long stamp, Decoder entry, Set<Match> kept) {
+        addResults(stamp, entry, false, kept);
     }
 
-    private void addResults(long stamp, Decoder entry, boolean withRequests) {
+    private void addResults(long stamp, Decoder entry, boolean withRequests, Set<Match> kept) {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
             if (kind == LaneRecord.REQUEST && withRequests) {
                 addRequest(stamp, results.request);
-            } else if (kind == LaneRecord.TRADE) {
+            } else if (kind == LaneRecord.TRADE && !kept.contains(Match.of(results.request, results.trade))) {
                 addTrade(stamp, asSettled(results.request, results.trade));
             }
         }
@@ -149,14 +183,24 @@ public final class Losses {
     }
 
     private void addRequest(long stamp, Request request) {
-        // Sound partitions go on making these, and a restore cancels every order anyway.
-        if (request.action == Action.REMOVE && BY_TIME.contains(request.removal)) {
+        if (request.action == Action.REMOVE
+                && (EXPIRIES.contains(request.removal) || (request.removal == Removal.DISCONNECT && !keepsOrders))) {
             return;
         }
         Map<Column, Object> row = new EnumMap<>(Column.class);
         row.put(Column.ACCOUNT, request.account);
         row.put(Column.CLIENT_ORDER_ID, request.clientOrderId);
-        putTerms(row, request.pair, request.price, request.quantity);
+        boolean byValue = request.action == Action.PROTECT && request.get(OrderField.BY_VALUE) != 0;
+        // A removal's quantity counts the removals of its mass cancel.
+        putTerms(row, request.pair, request.price, byValue || request.action == Action.REMOVE ? 0 : request.quantity);
+        if (byValue && isListed(request.pair)) {
+            int asset = markets.pair(request.pair).quote();
+            row.put(Column.ASSET, markets.asset(asset).name());
+            row.put(Column.AMOUNT, amount(asset, request.quantity));
+        }
+        if (request.action != Action.NEW && !request.isOfLadder() && request.target != Quotes.ladderId(request.pair)) {
+            row.put(Column.TARGET_CLIENT_ORDER_ID, request.target);
+        }
         row.put(Column.DETAIL, Words.of(request.action));
         add("request", stamp, row);
     }

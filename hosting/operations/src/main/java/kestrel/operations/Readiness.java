@@ -30,6 +30,7 @@ import kestrel.pipeline.stream.QuorumView;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
+import kestrel.replication.site.SiteStatus;
 
 /**
  * Decides whether one process can stop now without an order being refused or a partition losing its majority, and whether
@@ -273,7 +274,7 @@ public final class Readiness {
     private Optional<String> obstacle(ProcessSpec process) {
         return switch (process.role()) {
             case GATEWAY -> gatewayObstacle(process.name());
-            case FUNDS -> memberObstacle(process);
+            case FUNDS -> memberObstacle(process).or(() -> witnessObstacle(process));
             case MATCHING, SETTLEMENT, SPARE ->
                 IntStream.rangeClosed(0, survey.wiring().venue().placement().settlementIndex())
                         .mapToObj(index -> twinObstacle(process.name(), index))
@@ -281,6 +282,27 @@ public final class Readiness {
                         .findFirst()
                         .or(() -> relayObstacle(process.name()));
         };
+    }
+
+    /** A standby's member that has restarted renews no lease until it has read the witness, and the live site needs two that do. */
+    private Optional<String> witnessObstacle(ProcessSpec member) {
+        if (!survey.isOfStandby()) {
+            return Optional.empty();
+        }
+        return survey.wiring().spec().members(0).stream()
+                                .filter(other -> !other.equals(member.name()))
+                                .anyMatch(this::lacksWitness)
+                        && lacksWitness(member.name())
+                ? Optional.of("the standby cannot read the witness, so its restart could stop the live site")
+                : Optional.empty();
+    }
+
+    private boolean lacksWitness(String member) {
+        return site.remote
+                .call(member, MessageType.ASK_SITES, new Encoder(), SiteStatus::read)
+                .filter(status ->
+                        status.sites().isBound() && !status.witnessTrouble().isEmpty())
+                .isPresent();
     }
 
     /** The links of both twins of a shard would break together if they both went through this relay. */

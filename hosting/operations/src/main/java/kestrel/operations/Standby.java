@@ -5,24 +5,29 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import kestrel.audit.Patience;
+import kestrel.client.ClientException;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.StandbyFolder;
 import kestrel.cluster.WitnessPlace;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Key;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.Remark;
 import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteRequest.Kind;
+import kestrel.replication.site.SiteStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, detaches and promotes a standby site. The funds members do each step themselves, so a command that is cut short can be run again. */
@@ -65,6 +70,7 @@ public final class Standby {
         var _ = live.operator();
         WitnessPlace witness = WitnessPlace.of(witnessPath, List.of(live.path(), path));
         Sites before = liveSites();
+        requireKey();
         try (Site site = new Site(cluster, timeout)) {
             SitePlanner.whyNoStandby(site.survey().wiring().venue()).ifPresent(why -> {
                 throw new CommandException(why);
@@ -72,6 +78,7 @@ public final class Standby {
             List<ProcessSpec> processes = site.processes();
             StandbyFolder folder = new StandbyFolder(live, processes, before.live() + 1, path, plan);
             Sites pair = before.paired(new SecureRandom().nextLong() | 1, witness.name(), LEASE_MILLIS);
+            witness.probe(live);
             witness.install(live);
             insist(
                     Kind.PAIR,
@@ -100,6 +107,7 @@ public final class Standby {
         if (!pair.hasStandby()) {
             throw new CommandException("the venue has no standby");
         }
+        requireKey();
         Kind kind = withoutWitness ? Kind.ABANDON : forGood ? Kind.FORGET : Kind.DETACH;
         insist(kind, pair, "the standby to be detached", view -> {
             Sites now = view.sites();
@@ -126,6 +134,7 @@ public final class Standby {
         }
         if (follows(first)) {
             var _ = settle();
+            requireKey();
             boolean reached = handOver(force);
             if (!reached && !force) {
                 throw new CommandException("the live site cannot be reached. If it is lost, add --force,"
@@ -133,35 +142,61 @@ public final class Standby {
             }
             if (!reached) {
                 require(view().obstacle());
+                require(gatewayObstacle());
                 insist(Kind.SEIZE, first.sites(), "the witness", view -> !follows(view));
                 Progress.say("the witness now names this site; waiting for the other's lease to run out");
             }
         }
         Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
-        return remark("promote the standby site");
+        remark("promote the standby site");
+        return venue(
+                promoted -> promoted.sites().live() >= cluster.folder().file().site());
     }
 
     /** Returns false if the live site is silent. */
     private boolean handOver(boolean force) {
-        SitesView last = insist(Kind.HAND_OVER, view().sites(), "the live site to hand over", view -> {
-            if (!follows(view) || (!view.best().hearsOtherSite() && view.best().lagNanos() > SILENCE.toNanos())) {
-                return true;
-            }
-            require(force ? view.obstacle() : view.whyNotReady());
-            requireGateway();
-            return false;
-        });
+        SitesView last = insist(
+                Kind.HAND_OVER,
+                view().sites(),
+                "the live site to hand over",
+                view -> !follows(view)
+                        || (!view.best().hearsOtherSite() && view.best().lagNanos() > SILENCE.toNanos()),
+                view -> {
+                    String why = force ? view.obstacle() : view.whyNotReady();
+                    return why.isEmpty() ? gatewayObstacle() : why;
+                });
         return !follows(last);
     }
 
-    private void requireGateway() {
+    private String gatewayObstacle() {
         List<String> gateways = cluster.folder().members(Role.GATEWAY).stream()
                 .map(ProcessSpec::name)
                 .toList();
-        require(
-                cluster.status(gateways).stream().anyMatch(state -> state.status() != null)
-                        ? ""
-                        : "none of its gateways runs");
+        return cluster.status(gateways).stream().anyMatch(state -> state.status() != null) ? "" : SiteStatus.NO_GATEWAY;
+    }
+
+    /** The members act on the cluster's secret alone. A site that has stopped cannot say which keys hold. */
+    private void requireKey() {
+        SitesView now = view();
+        if (!now.hasLeader() && !now.obstacle().isEmpty()) {
+            return;
+        }
+        Credential own = cluster.folder().operator();
+        Key key = venue(_ -> true).key(own.id());
+        if (key == null || !key.matches(own.secret()) || !key.isVenues()) {
+            throw new CommandException(
+                    "the key " + own.id() + " is revoked, or may not operate the venue, so nothing was done."
+                            + " Put one that may in " + cluster.folder().path().resolve("credentials/operator.toml"));
+        }
+    }
+
+    private Venue venue(Predicate<Venue> isRecent) {
+        try (Site site = new Site(cluster, timeout)) {
+            site.await(
+                    "the venue",
+                    () -> Site.unless(isRecent.test(site.survey().wiring().venue()), "funds has not told it"));
+            return site.survey().wiring().venue();
+        }
     }
 
     private static boolean follows(SitesView view) {
@@ -184,26 +219,37 @@ public final class Standby {
         return view.sites();
     }
 
-    /** Asks until it has been done, since the member that was asked may lose the lead first. */
     private SitesView insist(Kind kind, Sites pair, String goal, Predicate<SitesView> isDone) {
+        return insist(kind, pair, goal, isDone, _ -> "");
+    }
+
+    /** Asks until it has been done, since the member that was asked may lose the lead first. It asks nothing while there is an obstacle. */
+    private SitesView insist(
+            Kind kind, Sites pair, String goal, Predicate<SitesView> isDone, Function<SitesView, String> obstacle) {
+        Refusals refusals = new Refusals(kind == Kind.HAND_OVER || kind == Kind.SEIZE, CATCHING_UP);
         Site.await(goal, timeout, () -> {
-            if (isDone.test(view())) {
+            SitesView now = view();
+            if (isDone.test(now)) {
                 return Optional.empty();
             }
-            cluster.changeSites(new SiteRequest(kind, pair))
+            String why = obstacle.apply(now);
+            List<String> answers = why.isEmpty() ? cluster.changeSites(new SiteRequest(kind, pair)) : List.of(why);
+            refusals.judge(answers, System.nanoTime())
                     .filter(_ -> !isDone.test(view()))
-                    .ifPresent(why -> {
-                        throw new CommandException(
-                                kind == Kind.HAND_OVER || kind == Kind.SEIZE
-                                        ? "the standby cannot be promoted: " + why
-                                        : why);
+                    .ifPresent(failure -> {
+                        throw new CommandException(failure);
                     });
-            return Optional.of("funds has not logged it");
+            return Optional.of("funds has not logged it, but still may");
         });
         return view();
     }
 
-    private Venue remark(String text) {
-        return Site.withClient(cluster.folder(), client -> client.operate(new Remark(text)));
+    /** The action stands, whether or not it can be recorded. */
+    private void remark(String text) {
+        try {
+            var _ = Site.withClient(cluster.folder(), client -> client.operate(new Remark(text)));
+        } catch (ClientException e) {
+            Progress.say("it is done, but kestrel operations may not list it: " + e.getMessage());
+        }
     }
 }

@@ -13,6 +13,8 @@ import java.util.Objects;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.runtime.FolderDisk;
@@ -224,6 +226,36 @@ class StandbyTest {
         try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
             restored.succeed("up");
             assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
+        }
+    }
+
+    @Test
+    void commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                Files.move(files.resolve(witness), files.resolve("away"));
+                TestCluster.await(() -> second.handle.sites().orElseThrow().members().stream()
+                        .noneMatch(member -> member.witnessTrouble().isEmpty()));
+                TestCluster.await(() -> {
+                    Invocation asked = second.run("ready-to-stop funds-0", "--timeout=1");
+                    assertThat(asked.err()).contains("in vain");
+                    return asked.err().contains("cannot read the witness");
+                });
+                Files.move(files.resolve("away"), files.resolve(witness));
+
+                first.succeed("key issue next --access=operate --accounts=all");
+                first.succeed(
+                        "key revoke operator", "--key=" + first.folder.path().resolve("credentials/keys/next.toml"));
+                assertThat(first.run("standby detach").err()).contains("nothing was done");
+
+                second.handle
+                        .processes()
+                        .kill(second.folder.members(Role.GATEWAY).stream()
+                                .map(ProcessSpec::name)
+                                .toList());
+                TestCluster.await(() -> first.succeed("standby status").contains("none of its gateways runs"));
+            }
         }
     }
 

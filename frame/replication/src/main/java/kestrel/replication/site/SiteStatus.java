@@ -30,6 +30,8 @@ public record SiteStatus(
     public static final String DETACHED =
             "it is detached, so it may lack confirmed transfers until it has caught up with the live site";
 
+    public static final String NO_GATEWAY = "none of its gateways runs";
+
     public enum Part {
         LEADS,
         VOTES,

@@ -55,7 +55,7 @@ public final class StandbyMember {
     private final StandbyPeers peers;
     private final Witness witness;
     private final Derivation derivation;
-    private final InstalledRules rules;
+    private final OwnProcesses processes;
     private final BitSet liveServices = new BitSet();
 
     private @Nullable Learner learner;
@@ -87,7 +87,7 @@ public final class StandbyMember {
         witness =
                 new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
-        rules = new InstalledRules(group.host.mesh());
+        processes = new OwnProcesses(group.host.mesh());
     }
 
     /** One turn. Returns true, once, when the site has been promoted and the member must join its consensus. */
@@ -114,7 +114,7 @@ public final class StandbyMember {
         if (nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             shortfall = findShortfall();
-            rules.step(nowNanos);
+            processes.step(nowNanos);
             if (owner.loggedVenue() != null) {
                 derivation.step(nowNanos, owner::takenResults);
             }
@@ -122,7 +122,8 @@ public final class StandbyMember {
         followed.report(
                 commit,
                 nowNanos,
-                () -> new StandbyProgress.Report(spec.pairing(), group.self, commit, unfitness(), rules.least()));
+                () -> new StandbyProgress.Report(
+                        spec.pairing(), group.self, commit, unfitness(), processes.leastRules()));
         return false;
     }
 
@@ -175,7 +176,7 @@ public final class StandbyMember {
                 obstacle(),
                 shortfall,
                 derivation.compared(),
-                rules.least());
+                processes.leastRules());
     }
 
     public void onRequest(SiteRequest request, Consumer<String> answer) {
@@ -292,7 +293,7 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
-        return waitsFor();
+        return waitsFor().isEmpty() ? processes.shortfall() : waitsFor();
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

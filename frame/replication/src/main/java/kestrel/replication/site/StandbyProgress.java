@@ -96,7 +96,7 @@ final class StandbyProgress {
                 : said.isEmpty() ? "it is silent" : "only one of its funds members is heard";
     }
 
-    /** See {@link InstalledRules#least}. */
+    /** See {@link OwnProcesses#leastRules}. */
     int rules(long nowNanos) {
         return current(nowNanos).mapToInt(Report::rules).min().orElse(0);
     }

@@ -1,0 +1,40 @@
+package kestrel.operations;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Judges when the answers to a request about the two sites are a failure. Any one member of a standby can begin a promotion, so once
+ * one has taken that request, another's refusal does not mean that the venue stays.
+ */
+final class Refusals {
+    private final boolean ofPromotion;
+    private final Duration patience;
+    private boolean taken;
+    private boolean refused;
+    private long refusedAt;
+
+    Refusals(boolean ofPromotion, Duration patience) {
+        this.ofPromotion = ofPromotion;
+        this.patience = patience;
+    }
+
+    /** Takes one round of answers, in which an empty text is no refusal. Returns what the command should fail with. */
+    Optional<String> judge(List<String> answers, long nowNanos) {
+        Optional<String> why =
+                answers.stream().filter(answer -> !answer.isEmpty()).findFirst();
+        taken |= answers.contains("");
+        refusedAt = refused ? refusedAt : nowNanos;
+        refused = why.isPresent();
+        if (!ofPromotion) {
+            return why;
+        }
+        if (!taken) {
+            return why.map(reason -> "the standby cannot be promoted: " + reason);
+        }
+        return why.filter(_ -> nowNanos - refusedAt > patience.toNanos())
+                .map(reason -> "the standby has not been promoted: " + reason
+                        + ". A funds member had taken the request, so it still may be; see kestrel standby status");
+    }
+}

@@ -1,0 +1,31 @@
+package kestrel.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RefusalsTest {
+    private final Refusals promotion = new Refusals(true, Duration.ofNanos(10));
+
+    @Test
+    void aPromotionThatNoMemberTookCannotHappen() {
+        assertThat(promotion.judge(List.of("detached", "detached"), 0))
+                .contains("the standby cannot be promoted: detached");
+    }
+
+    @Test
+    void aPromotionThatOneMemberTookIsAwaitedAndThenLeftInDoubt() {
+        assertThat(promotion.judge(List.of("", "loading"), 0)).isEmpty();
+        assertThat(promotion.judge(List.of("loading"), 5)).isEmpty();
+
+        assertThat(promotion.judge(List.of("loading"), 11).orElseThrow()).contains("loading", "still may be");
+    }
+
+    @Test
+    void onlyTheLeaderDetachesSoItsRefusalIsFinal() {
+        assertThat(new Refusals(false, Duration.ofNanos(10)).judge(List.of("", "no", ""), 0))
+                .contains("no");
+    }
+}

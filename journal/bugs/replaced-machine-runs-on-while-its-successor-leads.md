@@ -8,4 +8,4 @@ Found by a model tester that had not written the code.
 
 **Fix.** It asks all three members of the first partition, its successor too, and stops on the word of any that is in touch with its group.
 
-**Test.** `ReplacedMemberTest`, in the simulator.
+**Test.** `DrillsTest.aReplacedMachineNeverCountsAndStops`.

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import kestrel.protocol.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +90,14 @@ final class Cluster {
         return members;
     }
 
+    /** Starts a successor with an empty disk. Only its own cluster file has its address. */
+    Machine replace(Machine old, ProcessSpec successor) {
+        old.giveUp();
+        machines.remove(old);
+        latest = latest.with(new Placement(List.of()).withEnrolled(List.of(successor.enrolment())));
+        return addMachine(latest, successor, world.host(successor.address().host()));
+    }
+
     /** By the latest placement that has committed. */
     Wiring wiring() {
         return new Wiring(blueprint.spec(), Objects.requireNonNullElse(inspector.venue(), blueprint.venue()));
@@ -123,7 +132,7 @@ final class Cluster {
 
     /** Empty if the archive is shared. */
     Optional<SimDisk> archiveOf(Machine machine) {
-        return Optional.ofNullable(ownArchives == null ? null : ownArchives.get(machine.name()));
+        return Optional.ofNullable(ownArchives == null ? null : ownArchives.get(machine.host.name()));
     }
 
     /** Whether a service has in fact had two bad copies at once. Only that excuses staying down. */
@@ -149,13 +158,17 @@ final class Cluster {
     }
 
     private Machine addMachine(ClusterSpec file, ProcessSpec process) {
-        SimDisk disk = world.host(process.name()).disk();
+        return addMachine(file, process, world.host(process.name()));
+    }
+
+    private Machine addMachine(ClusterSpec file, ProcessSpec process, Host host) {
+        SimDisk disk = host.disk();
         SimDisk archive = ownArchives == null
                 ? sharedArchive
                 : ownArchives.computeIfAbsent(
-                        process.name(), _ -> world.host(process.name()).disk("archive"));
+                        host.name(), _ -> host.disk("archive"));
         var launch = new Program.Launch(file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper);
-        Machine machine = new Machine(world, process, launch, this::isBeyondRepair, this::isFinalized);
+        Machine machine = new Machine(world, process, host, launch, this::isBeyondRepair, this::isFinalized);
         machines.add(machine);
         byName.put(process.name(), machine);
         return machine;

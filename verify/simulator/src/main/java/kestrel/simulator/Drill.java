@@ -19,5 +19,7 @@ enum Drill {
     /** The whole run has a small disk budget, which a consumer's outage fills. Trading must then resume by itself. */
     FULL_BUDGET,
     /** A consumer stays cut from one copy of its upstream, which must be trimmed all the same. */
-    CUT_CONSUMER
+    CUT_CONSUMER,
+    /** A funds machine that has been replaced returns. See {@link MemberDrill}. */
+    REPLACED_MEMBER
 }

@@ -68,6 +68,7 @@ final class Drills {
             case ARCHIVE_AWAY -> unmountArchives();
             case FULL_BUDGET -> fillBudget();
             case CUT_CONSUMER -> cutConsumer();
+            case REPLACED_MEMBER -> new MemberDrill(world, cluster, await, random).play(scenario);
         }
     }
 

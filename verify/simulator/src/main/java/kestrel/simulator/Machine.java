@@ -42,11 +42,17 @@ final class Machine {
     private long downUntilNanos;
     private boolean damaged;
     private boolean foreign;
+    private boolean replaced;
+
+    Machine(World world, ProcessSpec process, Program.Launch launch, BooleanSupplier mayGiveUp, BooleanSupplier finalized) {
+        this(world, process, world.host(process.name()), launch, mayGiveUp, finalized);
+    }
 
     /** {@code mayGiveUp} holds once a run is beyond repair, when stopping on a broken invariant is the right answer. */
     Machine(
             World world,
             ProcessSpec process,
+            Host host,
             Program.Launch launch,
             BooleanSupplier mayGiveUp,
             BooleanSupplier finalized) {
@@ -55,7 +61,7 @@ final class Machine {
         this.launch = launch;
         this.finalized = finalized;
         this.mayGiveUp = mayGiveUp;
-        host = world.host(process.name());
+        this.host = host;
         host.onCrash(this::onCrash);
     }
 
@@ -145,6 +151,12 @@ final class Machine {
         downUntilNanos = Long.MAX_VALUE;
     }
 
+    /** It runs on until it hears that another machine has its name. */
+    void giveUp() {
+        replaced = true;
+        downUntilNanos = Long.MAX_VALUE;
+    }
+
     boolean isDestroyed() {
         return downUntilNanos == Long.MAX_VALUE;
     }
@@ -224,6 +236,7 @@ final class Machine {
         } else if (!DiskFault.caused(cause)
                 && !(cause.getCause() instanceof NoSuchFileException missing && deleted.contains(missing.getFile()))
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
+                && !(replaced && message.contains("has been replaced"))
                 && !(mayGiveUp.getAsBoolean() && message.startsWith("broken invariant"))) {
             throw new Failure(name() + " stopped: " + cause, cause);
         }

@@ -81,22 +81,27 @@ final class Operator {
             member.leave(Dice.millis(random, 5, 500));
             return;
         }
-        cluster.inspector.call(member.name(), MessageType.ASK_UPTIME, new Encoder(), answer -> {
-            if (answer != null) {
-                stopForMaintenance(member, Uptime.read(answer));
-            }
-        });
+        askLeaveToStop(
+                world,
+                cluster,
+                member,
+                LEASE,
+                () -> world.after(random.nextLong(LEASE.toNanos()), () -> member.leave(Dice.millis(random, 5, 1500))));
     }
 
-    /** It names no covers and waits for no answer, so the stop may come at any step of the marking. */
-    private void stopForMaintenance(Machine member, Uptime uptime) {
-        world.note(member.name(), "* asks for leave to stop");
-        StopLease lease = new StopLease(member.name(), uptime.plus(LEASE.toNanos()));
-        Encoder request = new StopRequest(lease, List.of(), List.of()).write(new Encoder());
-        for (String asked : cluster.blueprint.spec().members(0)) {
-            cluster.inspector.call(asked, MessageType.ASK_STOP_LEASE, request, _ -> {});
-        }
-        world.after(random.nextLong(LEASE.toNanos()), () -> member.leave(Dice.millis(random, 5, 1500)));
+    /** It names no covers and waits for no answer, so a stop may come before or after the maintenance begins. */
+    static void askLeaveToStop(World world, Cluster cluster, Machine member, Duration term, Runnable onAsked) {
+        cluster.inspector.call(member.name(), MessageType.ASK_UPTIME, new Encoder(), answer -> {
+            if (answer != null) {
+                world.note(member.name(), "* asks for leave to stop");
+                StopLease lease = new StopLease(member.name(), Uptime.read(answer).plus(term.toNanos()));
+                Encoder request = new StopRequest(lease, List.of(), List.of()).write(new Encoder());
+                for (String asked : cluster.blueprint.spec().members(0)) {
+                    cluster.inspector.call(asked, MessageType.ASK_STOP_LEASE, request, _ -> {});
+                }
+                onAsked.run();
+            }
+        });
     }
 
     /** Any move that is under way is called off instead. */

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
@@ -12,9 +13,18 @@ class DrillsTest {
     private static final int SEEDS = 12;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "REPLACED_MEMBER", mode = EnumSource.Mode.EXCLUDE)
     void nothingIsLost(Drill drill) {
-        for (long seed = 1; seed <= SEEDS; seed++) {
+        play(drill, SEEDS);
+    }
+
+    @Test
+    void aReplacedMachineNeverCountsAndStops() {
+        play(Drill.REPLACED_MEMBER, 2 * SEEDS);
+    }
+
+    private static void play(Drill drill, int seeds) {
+        for (long seed = 1; seed <= seeds; seed++) {
             assertThat(Run.ofDrill(seed, drill, null).failure())
                     .as("seed " + seed)
                     .isEmpty();

@@ -29,3 +29,5 @@ A replacement is safe if it is no more than a restart with an empty disk. That h
 A is out, and B is replaced before its log says anything else. Later C is put back to an image from while A was out, and reaches only the old B.
 Those two then have exactly the files and the messages of two members that restart while the third is out, which must work. Only giving that up would close it, and every
 restart would then wait for a dead machine. It is two members returning to an earlier state, which the manual lists as beyond the design.
+
+An image from an earlier absence of A is caught, since B says where A last counted. B forgets that if it restarts from a later snapshot; a file could keep it.

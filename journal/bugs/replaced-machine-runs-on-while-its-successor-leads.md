@@ -6,6 +6,6 @@ Found by a model tester that had not written the code.
 
 **Cause.** A replaced process stopped only once it saw a leader, and no process watches its own name.
 
-**Fix.** It asks all three members of the first partition, its successor too, and stops on the word of any that is in touch with its group.
+**Fix.** It also asks its successor, and stops if that is in touch with its group. The first fix took any follower's word, which could be older than the process's own move.
 
 **Test.** `DrillsTest.aReplacedMachineNeverCountsAndStops`.

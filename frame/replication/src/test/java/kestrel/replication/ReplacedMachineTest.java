@@ -56,7 +56,12 @@ class ReplacedMachineTest {
     @ParameterizedTest
     @CsvSource({"a,INTACT", "a,OLD", "a,EMPTY", "b,INTACT", "b,OLD", "b,EMPTY"})
     void itsLogDoesNotExcuseAMemberThatWasOut(String restarted, Disk disk) {
+        trio.host("b").cutPower();
+        trio.runSeconds(5);
+        // From an earlier absence.
         SimDisk.Image old = trio.host(restarted).disk().image();
+        trio.start("b");
+        trio.runSeconds(5);
         trio.host("b").cutPower();
         trio.await(() -> trio.phaseAt("c") == Membership.Phase.OUT);
         cut("c", "a", "b", "d");

@@ -11,12 +11,12 @@ import kestrel.protocol.Encoder;
 
 /**
  * Stops a process that has been replaced. What it has heard may be from before its own enrolment, so it waits for the word of a
- * leader, or of a member that is in touch with one. That may be its own successor, which it does not watch.
+ * leader. That may be its own successor, which it does not watch, and so asks.
  */
 final class Supersession {
     private final Mesh mesh;
     private final Leaders leaders;
-    private final Set<String> asked = new HashSet<>();
+    private boolean asking;
     private boolean confirmed;
     private long askAt;
 
@@ -33,16 +33,17 @@ final class Supersession {
             throw new ConfigurationException(mesh.self() + " has been replaced by the process at "
                     + mesh.spec().process(mesh.self()).address() + "; do not start it here");
         }
-        if (nowNanos >= askAt) {
+        if (!asking && nowNanos >= askAt && mesh.spec().members(0).contains(mesh.self())) {
             askAt = Upkeep.nextTick(nowNanos);
-            mesh.spec().members(0).stream().filter(asked::add).forEach(this::ask);
+            askSuccessor();
         }
     }
 
     /** A member tells of every move that it knows before it answers. */
-    private void ask(String member) {
-        mesh.link(member).call(MessageType.VOUCH, new Encoder(0), answer -> {
-            asked.remove(member);
+    private void askSuccessor() {
+        asking = true;
+        mesh.link(mesh.self()).call(MessageType.VOUCH, new Encoder(0), answer -> {
+            asking = false;
             confirmed |= answer != null && answer.flag() && mesh.isSuperseded();
         });
     }

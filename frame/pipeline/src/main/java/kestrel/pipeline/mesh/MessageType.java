@@ -60,6 +60,8 @@ public enum MessageType {
     HAND_OVER,
     /** From a leader that has stepped down, to a member that holds its whole log: stand for election now. */
     TAKE_OVER,
+    /** Between the members of a partition: whether the sender is about to be stopped. */
+    MAY_STOP,
     /** Asks a funds member for its {@link QuorumView}. */
     QUORUM_VIEW,
     /** Asks a process which of its runs this is, and how long that has lasted. */

@@ -50,7 +50,7 @@ public record Whereabouts(
     Whereabouts and(Whereabouts other) {
         Whereabouts later = other.version > version ? other : this;
         Map<String, Relocation> unsettled = new TreeMap<>();
-        Stream.concat(relocations.stream(), other.relocations.stream())
+        Stream.concat(notOvertakenBy(other), other.notOvertakenBy(this))
                 .filter(relocation -> !relocation.isSettledBy(later.version, later.enrolled))
                 .forEach(relocation -> unsettled.merge(
                         relocation.successor().name(),
@@ -111,6 +111,15 @@ public record Whereabouts(
         in.list(item -> Map.entry(item.text(), item.varint()))
                 .forEach(member -> moves.put(member.getKey(), member.getValue()));
         return new Whereabouts(history, version, enrolled, relocations, Map.copyOf(moves));
+    }
+
+    /** The venue alone cannot tell a move that was undone from one that is yet to be logged. One that is just being given has no count. */
+    private Stream<Relocation> notOvertakenBy(Whereabouts other) {
+        return relocations.stream().filter(relocation -> {
+            String name = relocation.successor().name();
+            return other.relocations.contains(relocation)
+                    || other.moves.getOrDefault(name, 0L) <= moves.getOrDefault(name, Long.MAX_VALUE);
+        });
     }
 
     private long movesUntil(String member, String address) {

@@ -31,6 +31,7 @@ public final class Consensus {
 
     private final BooleanSupplier couldServe;
     private final Election election;
+    private final StopNotices stopNotices;
     private final Block scratch = new Block(0);
     /** For each member, the serial of the link on which it last recovered. Older links are from an earlier life. */
     private final long[] recoveredOn = new long[ClusterSpec.MEMBERS];
@@ -60,6 +61,7 @@ public final class Consensus {
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
         election = new Election(group, couldServe);
+        stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
         incarnation = group.incarnations().get(group.self);
         Mesh mesh = group.host.mesh();
@@ -203,6 +205,7 @@ public final class Consensus {
 
     public long step(long nowNanos) {
         followOwnMove();
+        stopNotices.step();
         ReplicatedLog current = log;
         if (current == null) {
             return Agent.IDLE;
@@ -290,7 +293,7 @@ public final class Consensus {
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail, group.isRefilling() || tail.position() == 0, group.incarnations())
+            new Recovery.Standing(group.term(), tail, log == null ? 0 : log.allCountedTo(), group.isRefilling() || tail.position() == 0, group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }

@@ -62,6 +62,7 @@ final class FollowerFeed {
         windowBytes = Math.min(MOST_WINDOW_BYTES, group.host.tuning().get(Setting.DISK_BUDGET_BYTES) / 16);
         countedAt = nowNanos;
         heardAt = nowNanos;
+        mayStop = group.mayBeStopped[member];
         generation = -1;
     }
 

@@ -37,6 +37,9 @@ public final class Group {
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
 
+    /** For each other member, whether it last said that it is about to be stopped. */
+    final boolean[] mayBeStopped = new boolean[ClusterSpec.MEMBERS];
+
     public Handicap handicap = Handicap.NONE;
 
     /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */

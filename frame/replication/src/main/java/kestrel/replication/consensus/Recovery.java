@@ -28,14 +28,14 @@ public final class Recovery {
     private static final int TRIMMED = 2;
 
     /** A member's term and log, whether it has lost a log that it had, and which machines it takes for the members. */
-    record Standing(long term, Tail tail, boolean refilling, List<Incarnation> members) {
+    record Standing(long term, Tail tail, long allCountedTo, boolean refilling, List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.flag(refilling).list(members, Incarnation::write);
+            out.varint(allCountedTo).flag(refilling).list(members, Incarnation::write);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.flag(), in.list(Incarnation::read));
+            return new Standing(in.varint(), Tail.read(in), in.varint(), in.flag(), in.list(Incarnation::read));
         }
     }
 
@@ -191,7 +191,9 @@ public final class Recovery {
 
     /** Both members that marked it out have logged that. So one of these logs is lost, old or a replaced machine's, and may hide its return. */
     private boolean countsInSomeLog(int member, Tail own) {
-        return Stream.concat(Stream.of(own), standings.values().stream().map(Standing::tail))
+        // A log that ends before the member last counted is from an earlier absence.
+        return standings.values().stream().anyMatch(standing -> own.position() < standing.allCountedTo())
+                || Stream.concat(Stream.of(own), standings.values().stream().map(Standing::tail))
                 .anyMatch(tail -> Membership.of(tail.epoch()).counts(member));
     }
 

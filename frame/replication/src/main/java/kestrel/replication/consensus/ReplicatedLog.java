@@ -30,6 +30,7 @@ public final class ReplicatedLog {
     private int count = 1;
 
     private long lastSlicesStamp;
+    private long allCountedTo;
 
     /** For a site that was never a standby. */
     public ReplicatedLog(Log log, SnapshotHeader from, LongConsumer onTruncated) {
@@ -73,6 +74,11 @@ public final class ReplicatedLog {
 
     public long commitStamp() {
         return marks[first].stamp;
+    }
+
+    /** The end of the last committed entry in which all three count, or zero if none has followed the snapshot that it began at. */
+    long allCountedTo() {
+        return allCountedTo;
     }
 
     long commitTerm() {
@@ -130,6 +136,7 @@ public final class ReplicatedLog {
         while (count > 1 && at(1).end <= position) {
             first = (first + 1) & (marks.length - 1);
             count--;
+            allCountedTo = marks[first].epoch == Membership.ALL.epoch(commitTerm()) ? commit() : allCountedTo;
         }
     }
 

@@ -89,6 +89,19 @@ class MaintenanceTest {
     }
 
     @Test
+    void aLaterLeaderWaitsForItToo() {
+        begin();
+        trio.host(AWAY).kill();
+        trio.world.network().cutBothWays(trio.host("a"), trio.host("b"));
+        trio.await(() -> trio.leader().isEmpty());
+        trio.world.network().healAll();
+        trio.commit();
+        trio.runSeconds(10);
+
+        assertThat(trio.phaseAt("a")).isEqualTo(Membership.Phase.ALL);
+    }
+
+    @Test
     void aLogThatAnEarlierReleaseLeftInMaintenanceGoesOn() {
         for (String name : Trio.NAMES) {
             trio.host(name).disk().wipe();

@@ -197,7 +197,7 @@ class RecoveryTest {
             Tail own = member.log().tail();
             new Recovery.Standing(
                             TERM,
-                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
+                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), 0,
                             false,
                             member.group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));

@@ -31,8 +31,8 @@
 #define FIRST_PHASE ALL /* of member 2 */
 #endif
 
-#ifndef KEEPER
-#define KEEPER 1 /* how far a member's keeper comes after it; 2 covers the runs in which the other one leads first */
+#ifndef REPLACEMENTS
+#define REPLACEMENTS 0 /* or 1 */
 #endif
 
 #define ANY 255
@@ -50,22 +50,6 @@
 #define memberOf(ms) ((ms) >> 3)
 #define counts(ms, m) (phaseOf(ms) == ALL || memberOf(ms) != (m))
 #define isOut(ms, m) (phaseOf(ms) == OUT && memberOf(ms) == (m))
-
-/* Membership.mayTakeBack: whether member c may lead with the vote of the one that does not count. */
-#if defined(EITHER_TAKES_BACK)
-#define mayTakeBack(ms, c) (phaseOf(ms) == MAINTENANCE && counts(ms, c))
-#elif defined(TAKE_BACK_FROM_OUT)
-#define mayTakeBack(ms, c) (phaseOf(ms) >= OUT && phaseOf(ms) != JOINING && c == (memberOf(ms) + KEEPER) % 3)
-#else
-#define mayTakeBack(ms, c) (phaseOf(ms) == MAINTENANCE && c == (memberOf(ms) + KEEPER) % 3)
-#endif
-
-/* Membership.isInEveryQuorum */
-#ifdef VOUCH_WHILE_LEAVING
-#define inEveryQuorum(ms, m) (phaseOf(ms) == LEAVING && counts(ms, m))
-#else
-#define inEveryQuorum(ms, m) (mayTakeBack(ms, m) || (phaseOf(ms) == OUT && counts(ms, m)))
-#endif
 
 #define FOLLOWING 0
 #define LEADING 1
@@ -118,6 +102,12 @@ byte committedIn;
 
 /* The learner's log. No member knows of it. */
 byte learned;
+
+/* A replaced machine: its name, the log and term that it keeps, and who has forgotten that it was replaced. */
+byte ghost = NOBODY;
+byte ghostLog;
+byte ghostTerm;
+bool forgot[3];
 
 byte restarts;
 byte badDisks;
@@ -226,10 +216,9 @@ inline forgetAnswer(m) {
 }
 
 /* Election: a candidate asks for term t, and one voter agrees. */
-#define takesBack(c, v) (mayTakeBack(tailMembership(log[c]), c) && !counts(tailMembership(log[c]), v))
 #define canElect(c, v, t) (t <= TERMS && recovered(c) && recovered(v) && t > term[c] \
     && (t > term[v] || (t == term[v] && (vote[v] == NOBODY || vote[v] == c))) && counts(tailMembership(log[c]), c) \
-    && (takesBack(c, v) || (counts(tailMembership(log[c]), v) && !isAfter(log[v], log[c]))))
+    && counts(tailMembership(log[c]), v) && !isAfter(log[v], log[c]))
 
 inline elect(c, v, t) {
     printf("step: %d wins term %d with the vote of %d\n", c, t, v);
@@ -242,10 +231,7 @@ inline elect(c, v, t) {
     vote[c] = c;
     vote[v] = c;
     role[c] = LEADING;
-#ifdef FIND_TAKE_BACK
-    assert(!takesBack(c, v) || restarts == 0);
-#endif
-    current[c] = (takesBack(c, v) -> ALL : tailMembership(log[c]));
+    current[c] = tailMembership(log[c]);
     changedAt[c] = log[c];
     leaderOf[t] = c;
     sentLog[t] = log[c]
@@ -290,15 +276,10 @@ inline append(m) {
 
 #if defined(MARK_OUT_AT_ONCE)
 #define isShortcut(next, phase) (phase == ALL && next == OUT)
-#elif defined(MAINTENANCE_AT_ONCE)
-#define isShortcut(next, phase) (phase == ALL && next == MAINTENANCE)
-#elif defined(OUT_FROM_MAINTENANCE)
-#define isShortcut(next, phase) (phase == MAINTENANCE && next == OUT)
 #else
 #define isShortcut(next, phase) false
 #endif
-#define mayFollow(next, phase) (isShortcut(next, phase) || (phase == LEAVING && next == MAINTENANCE) \
-    || (phase == MAINTENANCE -> (next == JOINING || next == LEAVING) : next == (phase + 1) % 4))
+#define mayFollow(next, phase) (isShortcut(next, phase) || next == (phase == MAINTENANCE -> LEAVING : (phase + 1) % 4))
 
 inline change(m, other, to) {
     printf("step: %d moves %d to phase %d\n", m, other, to);
@@ -330,7 +311,8 @@ inline follow(m, t) {
 
 inline pull(m, p) {
     printf("step: %d pulls an entry from %d\n", m, p);
-    merge(m, log[p])
+    y = (forgot[m] && p == ghost -> ghostLog : log[p]);
+    merge(m, y)
 }
 
 /* Learner.copy, from any member, recovered or not. An archive holds only what some member could have given. */
@@ -381,16 +363,37 @@ inline restart(m) {
 }
 
 /* The disk holds any log that the member could ever have had, or none, and its term file is gone. */
+#ifdef IMAGE_FROM_THE_OUTAGE
+#define isBeyondDesign(m, e) false
+#else
+/* With the old machine, that disk is all of a group that once went on by itself: see journal/replaced-machines.md. */
+#define isBeyondDesign(m, e) (ghost != NOBODY && ghost != m && !counts(tailMembership(ghostLog), third(m, ghost)) \
+    && !counts(entryMembership[e], third(m, ghost)))
+#endif
 #define canSpoil(m, e) (restarts < RESTARTS && badDisks < BAD_DISKS && (bad == NOBODY || bad == m) \
     && e <= entries && entryTerm[e] <= term[m])
 
 inline spoil(m, oldLog) {
     badDisks = spend(badDisks, BAD_DISKS);
     bad = m;
+    forgot[m] = ghost != NOBODY && ghost != m;
     disk[m] = oldLog;
     term[m] = 0;
     vote[m] = NOBODY;
     restart(m)
+}
+
+/* Both others know before they answer the successor, which is then a member with an empty disk. It spends no restart. */
+#define canReplace(m) (REPLACEMENTS > 0 && ghost == NOBODY && bad == NOBODY && restarts == 0)
+
+inline replace(m) {
+    printf("step: %d is replaced\n", m);
+    ghost = m;
+    ghostLog = log[m];
+    ghostTerm = term[m];
+    spoil(m, 0);
+    restarts = 0;
+    badDisks = 0
 }
 
 /* Consensus.onAskStanding: p takes no more appends from connections that m had before. */
@@ -407,13 +410,25 @@ inline fence(m, p) {
 #endif
 }
 
+/* One that has forgotten dials the old machine. The other survivor tells it of the move, and it drops that machine's answer. */
+#define isGhost(m, p) (forgot[m] && p == ghost)
+#define logOf(m, p) (isGhost(m, p) -> ghostLog : log[p])
+#define termOf(m, p) (isGhost(m, p) -> ghostTerm : term[p])
+#ifdef MOVES_UNTOLD
+#define learnsOfMove(m, p) false
+#else
+#define learnsOfMove(m, p) (forgot[m] && p != ghost)
+#endif
+
 inline hearFirst(m, p) {
     printf("step: %d hears from %d\n", m, p);
     fence(m, p);
     forgetAnswer(m);
+    forgot[m] = forgot[m] && !learnsOfMove(m, p);
     heardFrom[m] = p;
-    heardLog[m] = (isAfter(log[p], log[m]) -> log[p] : 0);
-    heardTerm[m] = (role[m] == ASKING && term[p] > term[m] -> term[p] : 0);
+    y = logOf(m, p);
+    heardLog[m] = (isAfter(y, log[m]) -> y : 0);
+    heardTerm[m] = (role[m] == ASKING && termOf(m, p) > term[m] -> termOf(m, p) : 0);
     target[m] = 0
 }
 
@@ -421,9 +436,10 @@ inline hearFirst(m, p) {
 inline adopt(m, p) {
     printf("step: %d hears from %d and adopts\n", m, p);
     fence(m, p);
-    z = (isAfter(log[p], log[m]) -> log[p] : log[m]);
+    y = logOf(m, p);
+    z = (isAfter(y, log[m]) -> y : log[m]);
     z = (isAfter(heardLog[m], z) -> heardLog[m] : z);
-    x = (role[m] == ASKING && term[p] > tailTerm(z) -> term[p] : tailTerm(z));
+    x = (role[m] == ASKING && termOf(m, p) > tailTerm(z) -> termOf(m, p) : tailTerm(z));
     x = (role[m] == ASKING && heardTerm[m] > x -> heardTerm[m] : x);
     vote[m] = (role[m] == ASKING || x > term[m] -> m : vote[m]);
     term[m] = (x > term[m] -> x : term[m]);
@@ -432,11 +448,22 @@ inline adopt(m, p) {
     forgetAnswer(m)
 }
 
-#define heardOther(m, p) (heardFrom[m] == third(m, p) && !otherRestarted[m])
-#define otherIsOut(m, p) (heardFrom[m] == NOBODY && \
-    isOut((isAfter(log[p], log[m]) -> tailMembership(log[p]) : tailMembership(log[m])), third(m, p)))
-#define vouches(m, p) (heardFrom[m] == NOBODY && recovered(p) && inEveryQuorum(tailMembership(log[p]), p))
-#define canPull(m, p) (role[m] == CATCHING_UP && isAfter(log[p], log[m]) && tailTerm(log[p]) <= term[m])
+#define heardOther(m, p) (heardFrom[m] == third(m, p) && !otherRestarted[m] && !learnsOfMove(m, p))
+#define theirPhase(m, p) tailMembership(logOf(m, p))
+#ifdef OUT_BY_ONE_LOG
+#define countsInSomeLog(m, p) false
+#else
+#define countsInSomeLog(m, p) (counts(tailMembership(log[m]), third(m, p)) || counts(theirPhase(m, p), third(m, p)))
+#endif
+#define otherIsOut(m, p) (heardFrom[m] == NOBODY && !countsInSomeLog(m, p) && !learnsOfMove(m, p) && \
+    isOut((isAfter(logOf(m, p), log[m]) -> theirPhase(m, p) : tailMembership(log[m])), third(m, p)))
+#ifdef KEEPER_VOUCHES
+#define vouches(m, p) (heardFrom[m] == NOBODY && (recovered(p) || isGhost(m, p)) && p == (m + 1) % 3 && !learnsOfMove(m, p) \
+    && theirPhase(m, p) == membership(MAINTENANCE, m))
+#else
+#define vouches(m, p) false
+#endif
+#define canPull(m, p) (role[m] == CATCHING_UP && isAfter(logOf(m, p), log[m]) && tailTerm(logOf(m, p)) <= term[m])
 
 /* Recovery.isDone. Only then may another disk go bad. */
 #define isDone(m) (role[m] == CATCHING_UP && heardFrom[m] == NOBODY && !isAfter(target[m], log[m]) && durableEnough(m))
@@ -444,6 +471,8 @@ inline adopt(m, p) {
 
 inline finishRecovery(m) {
     printf("step: %d has recovered with log %d\n", m, log[m]);
+    /* It could now make a majority with the old machine, which has no steps of its own here. */
+    assert(!forgot[m] || isPrefix(committed, log[m]));
     role[m] = FOLLOWING;
     target[m] = 0;
     bad = (bad == m -> NOBODY : bad)
@@ -463,7 +492,7 @@ inline finishRecovery(m) {
     STEP(!recovered(m) && (heardOther(m, p) || otherIsOut(m, p) || vouches(m, p)), adopt(m, p)) \
     STEP(canPull(m, p), pull(m, p))
 #define WITH_TERM(m, t) STEP(canFollow(m, t), follow(m, t))
-#define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e), spoil(m, entryLog[e]))
+#define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e) && !isBeyondDesign(m, e), spoil(m, entryLog[e]))
 
 active [3] proctype member() {
     byte next = (_pid + 1) % 3;
@@ -496,6 +525,7 @@ active [3] proctype member() {
         STEP(isDone(_pid), finishRecovery(_pid))
         STEP(restarts < RESTARTS, restart(_pid))
         STEP(canSpoil(_pid, 0), spoil(_pid, 0))
+        STEP(canReplace(_pid), replace(_pid))
         WITH_OLD_LOG(_pid, 0) WITH_OLD_LOG(_pid, 1) WITH_OLD_LOG(_pid, 2) WITH_OLD_LOG(_pid, 3)
         WITH_OLD_LOG(_pid, 4) WITH_OLD_LOG(_pid, 5) WITH_OLD_LOG(_pid, 6)
         fi;

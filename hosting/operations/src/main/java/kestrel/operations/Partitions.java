@@ -1,5 +1,7 @@
 package kestrel.operations;
 
+import kestrel.protocol.operate.Enrol;
+import kestrel.protocol.Enrolment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -103,11 +105,22 @@ public final class Partitions {
         if (action.from() < 0 || action.from() >= added) {
             throw new CommandException("there is no funds partition " + action.from());
         }
-        Site.requireFit(action, venue);
+        Site.requireFit(action, reenrol(action, venue));
         List<ProcessSpec> checked = FolderEdits.with(site.folder, all);
         RecordFile.replace(site.notes(), UNFINISHED_FILE, new Encoder().varint(added));
         FolderEdits.setMembers(site.folder, checked);
         return action;
+    }
+
+    /** A member that was replaced during an earlier try is still enrolled, perhaps elsewhere. */
+    private Venue reenrol(AddPartition action, Venue venue) {
+        Venue latest = venue;
+        for (Enrolment member : action.members()) {
+            if (venue.placement().names(member.name()) && !venue.placement().enrolled().contains(member)) {
+                latest = site.operate(new Enrol(member));
+            }
+        }
+        return latest;
     }
 
     private void startMembers(int added) {

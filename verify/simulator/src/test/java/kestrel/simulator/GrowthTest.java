@@ -1,5 +1,9 @@
 package kestrel.simulator;
 
+import kestrel.protocol.operate.Enrol;
+import kestrel.pipeline.Store;
+import kestrel.log.Folder;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -99,6 +103,34 @@ class GrowthTest {
         market.within(2, () -> market.isAt(Split.Stage.FORKING));
         members.forEach(member -> member.stop(true, Duration.ofSeconds(3)));
         market.within(6, () -> market.isAt(Split.Stage.DONE));
+
+        market.requireService();
+    }
+
+    @Test
+    void aLogThatWasLostBeforeTheForkDoesNotCountAgainstALaterLoss() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        members.getLast().stop(false, Duration.ofSeconds(2));
+        market.pass(1);
+        members.getFirst().stop(true, Duration.ofMillis(100));
+        long clusterId = market.cluster.blueprint.spec().id();
+        new Folder(members.getFirst().host.disk(), Store.logPath(ServiceNames.funds(1)), clusterId).deleteAll();
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+
+        members.forEach(member -> member.stop(true, Duration.ofMillis(100)));
+        members.getLast().host.disk().wipe();
+        market.pass(2);
+        market.requireService();
+    }
+
+    @Test
+    void aMemberThatWasReplacedBeforeItsSplitBeganDoesNotBlockIt() {
+        Market market = new Market(1);
+        List<Enrolment> members = market.cluster.addMembers().stream().map(ProcessSpec::enrolment).toList();
+        market.operate(new Enrol(members.getLast()));
+        market.operate(new AddPartition(0, 1, members));
+        market.within(2, () -> market.isAt(Split.Stage.DONE));
 
         market.requireService();
     }

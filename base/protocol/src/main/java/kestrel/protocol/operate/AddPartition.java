@@ -55,9 +55,12 @@ public record AddPartition(int from, int added, List<Enrolment> members) impleme
                 "a partition has three funds members");
         Venue next = venue;
         for (Enrolment member : members) {
+            // One that was replaced between two tries is enrolled, and in no partition.
             Declined.unless(
                     venue.placement().enrolled().stream()
-                            .noneMatch(known -> known.name().equals(member.name())),
+                                    .noneMatch(known -> known.name().equals(member.name()) && !known.equals(member))
+                            && venue.placement().splits().stream()
+                                    .noneMatch(split -> split.members().contains(member.name())),
                     "there is already a process named " + member.name());
             next = new Enrol(member).applyTo(next);
         }

@@ -185,6 +185,7 @@ public final class Consensus {
     public void found() {
         followOwnMove();
         recovery = null;
+        group.setRefilling(false);
         observe(Objects.requireNonNull(log).tail().term());
     }
 

@@ -45,12 +45,14 @@ final class MemberDrill {
         Machine restarted = survivors.getFirst();
         SimDisk.Image image = restarted.host.disk().image();
 
-        Machine away = Dice.pick(random, survivors);
-        if (random.nextInt(3) == 0) {
+        boolean inMaintenance = random.nextInt(4) == 0;
+        boolean oneIsAway = inMaintenance || random.nextInt(3) > 0;
+        Machine away = inMaintenance ? restarted : survivors.getLast();
+        if (inMaintenance) {
             Operator.askLeaveToStop(world, cluster, away, WHILE, () -> {});
             world.runFor(WHILE.dividedBy(2));
         }
-        if (random.nextInt(3) > 0) {
+        if (oneIsAway) {
             Duration outage = scenario.time(Setting.MARK_OUT_MS).plus(WHILE);
             away.stop(false, outage.plus(BLINK));
             world.runFor(outage);
@@ -64,7 +66,7 @@ final class MemberDrill {
                 () -> cluster.holders(service).stream()
                         .allMatch(member -> new Copy(service, member).status().filter(ServiceStatus::whole).isPresent()));
 
-        if (random.nextBoolean()) {
+        if (oneIsAway) {
             world.network().healAll();
             cutOff(List.of(old, restarted));
         } else {

@@ -12,7 +12,7 @@ A replacement is safe if it is no more than a restart with an empty disk. That h
 |---|---|
 | A member writes each move to its disk before it acts on it, and never drops it | A restart forgets the move |
 | It tells its moves first on every link, and an answer counts for a recovery only if it names the same three machines | The successor starts before both know. A survivor with a bad disk has forgotten: the other one knows, since only one disk is bad |
-| Nobody recovers on one word, unless both logs say that the third does not count | The one word is the old machine's |
+| Nobody recovers on one word, unless both logs say that the third does not count. A member that is itself out may, but begins again on hearing of a move: without that, a narrow link to the third delayed its return by 1.2 s | The one word is the old machine's |
 | Moves are counted, and a member whose own count rises recovers afresh | A machine is cut off, replaced, and given its name back, and votes with the log that it had |
 
 ## Tried on paper, and dropped

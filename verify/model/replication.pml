@@ -461,7 +461,7 @@ inline adopt(m, p) {
 #define vouches(m, p) (heardFrom[m] == NOBODY && (recovered(p) || isGhost(m, p)) && p == (m + 1) % 3 && !learnsOfMove(m, p) \
     && theirPhase(m, p) == membership(MAINTENANCE, m))
 #else
-#define vouches(m, p) false
+#define vouches(m, p) (heardFrom[m] == NOBODY && !forgot[m] && recovered(p) && isOut(theirPhase(m, p), m))
 #endif
 #define canPull(m, p) (role[m] == CATCHING_UP && isAfter(logOf(m, p), log[m]) && tailTerm(logOf(m, p)) <= term[m])
 

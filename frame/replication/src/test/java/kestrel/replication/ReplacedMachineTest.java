@@ -94,6 +94,26 @@ class ReplacedMachineTest {
     }
 
     @Test
+    void aMemberThatItHasToldThatItIsOutRecoversAgainBeforeItVotes() {
+        trio.host("b").cutPower();
+        SimDisk.Image old = trio.host("b").disk().image();
+        trio.await(() -> trio.phaseAt("c") == Membership.Phase.OUT);
+        cut("c", "a", "b", "d");
+        trio.start("b");
+        replace();
+        trio.host("d").cutPower();
+        trio.world.network().healAll();
+        cut("a", "b", "c");
+        restart("b", Disk.OLD, old);
+        trio.await(trio.member("b")::hasRecovered);
+
+        trio.world.network().healAll();
+        trio.runSeconds(10);
+        assertThat(trio.member("b").hasRecovered()).isFalse();
+        assertThat(trio.leader()).isEmpty();
+    }
+
+    @Test
     void itsSuccessorWaitsUntilBothOthersKnow() {
         cut("a", "b", "c");
         cut("d", "b", "c");
@@ -136,10 +156,15 @@ class ReplacedMachineTest {
         cut(name, third, "d");
         restart(name, disk, old);
         trio.runSeconds(10);
-        assertThat(trio.member(name).hasRecovered()).isFalse();
+        assertThat(!trio.member(name).hasRecovered() || isOut(name)).isTrue();
 
         trio.world.network().healAll();
         trio.await(() -> trio.member(name).hasRecovered() && !trio.member("c").hasRecovered());
+    }
+
+    private boolean isOut(String name) {
+        Member member = trio.member(name);
+        return !Membership.of(member.log().tail().epoch()).counts(member.group.self);
     }
 
     private void replace() {

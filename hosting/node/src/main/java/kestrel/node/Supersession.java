@@ -1,7 +1,5 @@
 package kestrel.node;
 
-import java.util.HashSet;
-import java.util.Set;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;

@@ -1,7 +1,5 @@
 package kestrel.operations;
 
-import kestrel.protocol.operate.Enrol;
-import kestrel.protocol.Enrolment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,11 +18,13 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.CallOffPartition;
+import kestrel.protocol.operate.Enrol;
 
 /**
  * Adds a funds partition while the venue trades. This only starts the members and begins the {@link Split}, which the cluster
@@ -116,7 +116,8 @@ public final class Partitions {
     private Venue reenrol(AddPartition action, Venue venue) {
         Venue latest = venue;
         for (Enrolment member : action.members()) {
-            if (venue.placement().names(member.name()) && !venue.placement().enrolled().contains(member)) {
+            if (venue.placement().names(member.name())
+                    && !venue.placement().enrolled().contains(member)) {
                 latest = site.operate(new Enrol(member));
             }
         }

@@ -1,6 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
@@ -165,8 +165,7 @@ final class Cluster {
         SimDisk disk = host.disk();
         SimDisk archive = ownArchives == null
                 ? sharedArchive
-                : ownArchives.computeIfAbsent(
-                        host.name(), _ -> host.disk("archive"));
+                : ownArchives.computeIfAbsent(host.name(), _ -> host.disk("archive"));
         var launch = new Program.Launch(file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper);
         Machine machine = new Machine(world, process, host, launch, this::isBeyondRepair, this::isFinalized);
         machines.add(machine);

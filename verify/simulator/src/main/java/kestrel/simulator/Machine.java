@@ -44,7 +44,12 @@ final class Machine {
     private boolean foreign;
     private boolean replaced;
 
-    Machine(World world, ProcessSpec process, Program.Launch launch, BooleanSupplier mayGiveUp, BooleanSupplier finalized) {
+    Machine(
+            World world,
+            ProcessSpec process,
+            Program.Launch launch,
+            BooleanSupplier mayGiveUp,
+            BooleanSupplier finalized) {
         this(world, process, world.host(process.name()), launch, mayGiveUp, finalized);
     }
 

@@ -1,8 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.pipeline.health.ServiceStatus;
-import kestrel.simworld.SimDisk;
-import kestrel.simworld.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -19,6 +17,8 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
+import kestrel.simworld.SimDisk;
+import kestrel.simworld.World;
 
 /** A member is cut off and replaced, and no other cluster file is changed. It returns as a survivor restarts, with any disk. */
 final class MemberDrill {
@@ -64,7 +64,10 @@ final class MemberDrill {
         await.accept(
                 "all three to be whole",
                 () -> cluster.holders(service).stream()
-                        .allMatch(member -> new Copy(service, member).status().filter(ServiceStatus::whole).isPresent()));
+                        .allMatch(member -> new Copy(service, member)
+                                .status()
+                                .filter(ServiceStatus::whole)
+                                .isPresent()));
 
         if (oneIsAway) {
             world.network().healAll();
@@ -95,8 +98,8 @@ final class MemberDrill {
         Relocation.of(moved.enrolment(), 1, cluster.wiring().venue()).write(question);
         Set<Machine> told = new HashSet<>();
         await.accept("both survivors to be told", () -> {
-            survivors.forEach(
-                    survivor -> cluster.inspector.call(survivor.name(), MessageType.RELOCATE, question, answer -> {
+            survivors.forEach(survivor ->
+                    cluster.inspector.call(survivor.name(), MessageType.RELOCATE, question, answer -> {
                         if (answer != null) {
                             told.add(survivor);
                         }

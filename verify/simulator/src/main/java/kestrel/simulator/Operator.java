@@ -94,7 +94,8 @@ final class Operator {
         cluster.inspector.call(member.name(), MessageType.ASK_UPTIME, new Encoder(), answer -> {
             if (answer != null) {
                 world.note(member.name(), "* asks for leave to stop");
-                StopLease lease = new StopLease(member.name(), Uptime.read(answer).plus(term.toNanos()));
+                StopLease lease =
+                        new StopLease(member.name(), Uptime.read(answer).plus(term.toNanos()));
                 Encoder request = new StopRequest(lease, List.of(), List.of()).write(new Encoder());
                 for (String asked : cluster.blueprint.spec().members(0)) {
                     cluster.inspector.call(asked, MessageType.ASK_STOP_LEASE, request, _ -> {});

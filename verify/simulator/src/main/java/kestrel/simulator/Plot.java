@@ -17,8 +17,9 @@ record Plot(boolean grows, boolean ownArchives, @Nullable Drill drill, boolean o
     static final Plot GROWTH = new Plot(true, false, null, false, List.of());
 
     private static final int ONE_IN = 4;
-    private static final List<Drill> REPAIRS =
-            Stream.of(Drill.values()).filter(drill -> drill != Drill.TIMERS && drill != Drill.REPLACED_MEMBER).toList();
+    private static final List<Drill> REPAIRS = Stream.of(Drill.values())
+            .filter(drill -> drill != Drill.TIMERS && drill != Drill.REPLACED_MEMBER)
+            .toList();
 
     /** Only a cluster whose size the seed picks grows or has a drill. */
     static Plot draw(long seed, int machines) {

@@ -1,9 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.operate.Enrol;
-import kestrel.pipeline.Store;
-import kestrel.log.Folder;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,6 +15,8 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.log.Folder;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -36,6 +34,7 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.AddPartition;
+import kestrel.protocol.operate.Enrol;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetIsolated;
@@ -127,7 +126,8 @@ class GrowthTest {
     @Test
     void aMemberThatWasReplacedBeforeItsSplitBeganDoesNotBlockIt() {
         Market market = new Market(1);
-        List<Enrolment> members = market.cluster.addMembers().stream().map(ProcessSpec::enrolment).toList();
+        List<Enrolment> members =
+                market.cluster.addMembers().stream().map(ProcessSpec::enrolment).toList();
         market.operate(new Enrol(members.getLast()));
         market.operate(new AddPartition(0, 1, members));
         market.within(2, () -> market.isAt(Split.Stage.DONE));

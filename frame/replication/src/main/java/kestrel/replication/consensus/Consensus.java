@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -47,8 +48,7 @@ public final class Consensus {
 
     private long handOverBy;
 
-    /** The one in which this member began to recover. */
-    private Incarnation incarnation;
+    private List<Incarnation> incarnations;
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -63,7 +63,7 @@ public final class Consensus {
         election = new Election(group, couldServe);
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
-        incarnation = group.incarnations().get(group.self);
+        incarnations = group.incarnations();
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
@@ -252,12 +252,17 @@ public final class Consensus {
 
     /**
      * Another machine has had this member's name, and may have voted and synced under it. So this one is as good as an old disk.
-     * Nobody answers it, unless the name comes back to it.
+     * Nobody answers it, unless the name comes back to it. And after any move, a single word may have been a replaced machine's.
      */
     private void followOwnMove() {
-        Incarnation now = group.incarnations().get(group.self);
-        if (!now.equals(incarnation)) {
-            incarnation = now;
+        List<Incarnation> before = incarnations;
+        incarnations = group.incarnations();
+        if (recovery == null && log != null && group.restsOnOneWord) {
+            group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
+        }
+        if (group.restsOnOneWord
+                ? !incarnations.equals(before)
+                : !incarnations.get(group.self).equals(before.get(group.self))) {
             stepDown("it has been replaced");
             follower = null;
             recovery = Recovery.afterStart(group, store);
@@ -294,7 +299,13 @@ public final class Consensus {
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
-            new Recovery.Standing(group.term(), tail, log == null ? 0 : log.allCountedTo(), group.isRefilling() || tail.position() == 0, group.incarnations())
+            new Recovery.Standing(
+                            group.term(),
+                            tail,
+                            log == null ? 0 : log.allCountedTo(),
+                            group.isRefilling() || tail.position() == 0,
+                            recovery == null,
+                            group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }

@@ -40,6 +40,9 @@ public final class Group {
     /** For each other member, whether it last said that it is about to be stopped. */
     final boolean[] mayBeStopped = new boolean[ClusterSpec.MEMBERS];
 
+    /** Whether this member is out, and has heard from only one other since its start. */
+    boolean restsOnOneWord;
+
     public Handicap handicap = Handicap.NONE;
 
     /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */

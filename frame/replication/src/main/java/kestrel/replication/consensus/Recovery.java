@@ -27,15 +27,17 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, whether it has lost a log that it had, and which machines it takes for the members. */
-    record Standing(long term, Tail tail, long allCountedTo, boolean refilling, List<Incarnation> members) {
+    /** A member's term and log, whether it has lost a log that it had, whether it has recovered, and which machines it takes for the members. */
+    record Standing(
+            long term, Tail tail, long allCountedTo, boolean refilling, boolean recovered, List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.varint(allCountedTo).flag(refilling).list(members, Incarnation::write);
+            out.varint(allCountedTo).flag(refilling).flag(recovered).list(members, Incarnation::write);
         }
 
         static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.varint(), in.flag(), in.list(Incarnation::read));
+            return new Standing(
+                    in.varint(), Tail.read(in), in.varint(), in.flag(), in.flag(), in.list(Incarnation::read));
         }
     }
 
@@ -133,6 +135,10 @@ public final class Recovery {
         }
         Membership membership = Membership.of(bestTail.epoch());
         silent = silentMember(membership, log.tail());
+        if (silent != null && membership.isOut(group.self) && isToldThatItIsOut()) {
+            silent = null;
+            group.restsOnOneWord = true;
+        }
         String lost = silent == null ? lostLogs(membership) : null;
         String obstacle = silent == null ? lost : silent;
         // It is told only once it has been noted, and no longer than it holds.
@@ -178,6 +184,13 @@ public final class Recovery {
         return out;
     }
 
+    /** Every commit and election needs the member that says so. If that is a replaced machine, the two can do nothing. */
+    private boolean isToldThatItIsOut() {
+        return standings.values().stream()
+                .anyMatch(standing -> standing.recovered()
+                        && Membership.of(standing.tail().epoch()).isOut(group.self));
+    }
+
     private @Nullable String silentMember(Membership membership, Tail own) {
         for (Group.Peer peer : group.peers) {
             if (!standings.containsKey(peer.index())
@@ -194,7 +207,7 @@ public final class Recovery {
         // A log that ends before the member last counted is from an earlier absence.
         return standings.values().stream().anyMatch(standing -> own.position() < standing.allCountedTo())
                 || Stream.concat(Stream.of(own), standings.values().stream().map(Standing::tail))
-                .anyMatch(tail -> Membership.of(tail.epoch()).counts(member));
+                        .anyMatch(tail -> Membership.of(tail.epoch()).counts(member));
     }
 
     private @Nullable String lostLogs(Membership membership) {

@@ -10,7 +10,9 @@ final class StopNotices {
 
     StopNotices(Group group) {
         this.group = group;
-        group.host.mesh().on(MessageType.MAY_STOP, (from, message) -> group.mayBeStopped[group.indexOf(from)] = message.flag());
+        group.host
+                .mesh()
+                .on(MessageType.MAY_STOP, (from, message) -> group.mayBeStopped[group.indexOf(from)] = message.flag());
         group.host.mesh().onLinkChange(link -> {
             if (group.isPeer(link)) {
                 if (told) {

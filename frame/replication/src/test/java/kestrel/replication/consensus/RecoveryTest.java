@@ -197,8 +197,10 @@ class RecoveryTest {
             Tail own = member.log().tail();
             new Recovery.Standing(
                             TERM,
-                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets), 0,
+                            new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
+                            0,
                             false,
+                            true,
                             member.group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();

@@ -111,6 +111,10 @@ public final class ArchiveCommand implements Runnable {
                 System.out.println("the old archive is still needed, for " + String.join(", ", needed));
             }
         }
+        // After the switch, since a venue whose ledger has a gap for good must be able to move too.
+        if (!(place.open() instanceof HeirDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER))) {
+            place.bucket().ifPresent(bucket -> new BucketMove(folder, bucket).requireWholeLedger());
+        }
         System.out.println("the archive is in " + where);
     }
 

@@ -16,7 +16,7 @@ import kestrel.runtime.FolderDisk;
  * positions, and after a forced promotion different entries there, so each would take the other's files for damage. The mark is the
  * name of an empty file. Calls block, and throw {@link UncheckedIOException} while the archive cannot be reached.
  */
-final class ArchiveOwner {
+public final class ArchiveOwner {
     private static final String FOLDER = "owner";
     private static final String PREFIX = "site-";
 
@@ -97,6 +97,11 @@ final class ArchiveOwner {
 
     private List<String> marks() {
         return marksIn(archive);
+    }
+
+    /** Whether an archive is marked as that of a site with another number. */
+    public static boolean isOfAnotherSite(Disk archive, int site) {
+        return marksIn(archive).stream().anyMatch(mark -> !mark.startsWith(PREFIX + site + "-"));
     }
 
     static List<String> marksIn(Disk archive) {

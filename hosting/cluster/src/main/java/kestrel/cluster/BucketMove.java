@@ -2,12 +2,14 @@ package kestrel.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.history.Checkpoints;
@@ -91,7 +93,10 @@ public final class BucketMove {
             Segments from = new Segments(new Folder(local, log, top.clusterId()));
             Archive to = new Archive(top.in(log), "upload-" + UUID.randomUUID());
             for (long start : from.starts()) {
-                copied += upload(from, start, to, !log.equals(ArchivePlace.LEDGER)) ? 1 : 0;
+                boolean isCopied = log.equals(ArchivePlace.LEDGER)
+                        ? upload(from, start, to, false)
+                        : unlessExpired(from.path(start), () -> upload(from, start, to, true));
+                copied += isCopied ? 1 : 0;
             }
         }
         filesIn(Checkpoints.FOLDER).stream()
@@ -115,11 +120,37 @@ public final class BucketMove {
                         .toList();
     }
 
-    private void uploadFile(String path) {
-        if (!bucket.exists(path)) {
-            try (DiskFile file = local.open(path)) {
-                var _ = bucket.putIfAbsent(path, file);
+    /** Fails if the bucket's ledger has a hole. */
+    public void requireWholeLedger() {
+        Segments ledger = new Segments(
+                new Folder(bucket, ArchivePlace.LEDGER, cluster.file().id()));
+        for (long start : ledger.starts().tailSet(0L, false)) {
+            if (ledger.fileEnd(start - 1) < start) {
+                throw new CommandException("the archive is in " + spec + ", but neither that nor " + folder
+                        + " has the ledger just before position " + start
+                        + ", so keep every folder; run this on the other twin's host");
             }
+        }
+    }
+
+    private void uploadFile(String path) {
+        var _ = !bucket.exists(path)
+                && unlessExpired(path, () -> {
+                    try (DiskFile file = local.open(path)) {
+                        return bucket.putIfAbsent(path, file);
+                    }
+                });
+    }
+
+    /** A venue that runs goes on dropping its oldest files. */
+    private boolean unlessExpired(String path, BooleanSupplier upload) {
+        try {
+            return upload.getAsBoolean();
+        } catch (CommandException | UncheckedIOException e) {
+            if (local.exists(path)) {
+                throw e;
+            }
+            return false;
         }
     }
 

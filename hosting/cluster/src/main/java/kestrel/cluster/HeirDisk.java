@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.platform.Disk;
@@ -62,8 +63,18 @@ public final class HeirDisk implements Disk {
             }
             if (!names.hasNext()) {
                 pending.remove(folder);
+                if (own.list(DAMAGED).contains(folder)) {
+                    touch(mark(folder), "restore");
+                }
             }
         }
+    }
+
+    /** The folders that the venue must know of: those that it has yet to copy, and those that were copied with damage. */
+    public List<String> unsettledFolders() {
+        return Stream.concat(pendingFolders().stream(), own.list(DAMAGED).stream())
+                .distinct()
+                .toList();
     }
 
     /** Copies the rest of a folder, and returns false if no old archive shows it. Processes that do it at once share the work by chance. */

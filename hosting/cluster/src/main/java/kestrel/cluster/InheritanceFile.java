@@ -52,7 +52,7 @@ public final class InheritanceFile {
             }
         }
         toml.append("\n[limits]\n");
-        heir.pendingFolders()
+        heir.unsettledFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
         try {
             DurableFiles.replace(file, toml.toString(), DurableFiles.PRIVATE);
@@ -95,7 +95,7 @@ public final class InheritanceFile {
         return new HeirDisk(
                 own,
                 cluster.file(),
-                new InheritedFiles(archives, limits, cluster.file().id()));
+                new InheritedFiles(archives, limits, cluster.file().id(), true));
     }
 
     private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml, List<String> owners) {

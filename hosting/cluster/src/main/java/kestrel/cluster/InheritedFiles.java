@@ -46,26 +46,23 @@ public final class InheritedFiles {
      * @param leftOut its folders that may be of another history
      * @param owners the marks by which it is known, where its place is only a guess
      */
-    public record Source(String name, Disk disk, Set<String> leftOut, List<String> owners) {
-        private boolean offers(String folder) {
-            return !leftOut.contains(folder)
-                    && (owners.isEmpty()
-                            || orElse(() -> ArchiveOwner.marksIn(disk).equals(owners), false));
-        }
-    }
+    public record Source(String name, Disk disk, Set<String> leftOut, List<String> owners) {}
 
     private record Listed(NavigableSet<String> names, SegmentCopies log, long atNanos) {}
 
     final List<Source> archives;
     final Map<String, Long> limits;
     private final long clusterId;
+    private final boolean mayBeAway;
     private final Map<String, Listed> listings = new ConcurrentHashMap<>();
 
     /**
      * @param archives of the same history up to the limits, such as those of several hosts
      * @param limits by folder
+     * @param mayBeAway false for a restore, which must fail and not take a folder for empty, and so for copied
      */
-    public InheritedFiles(List<Source> archives, Map<String, Long> limits, long clusterId) {
+    public InheritedFiles(List<Source> archives, Map<String, Long> limits, long clusterId, boolean mayBeAway) {
+        this.mayBeAway = mayBeAway;
         this.archives = archives;
         this.limits = limits;
         this.clusterId = clusterId;
@@ -99,7 +96,11 @@ public final class InheritedFiles {
     }
 
     private Stream<Disk> disks(String folder) {
-        return archives.stream().filter(archive -> archive.offers(folder)).map(Source::disk);
+        return archives.stream()
+                .filter(archive -> !archive.leftOut.contains(folder))
+                .filter(archive -> archive.owners.isEmpty()
+                        || orElse(() -> ArchiveOwner.marksIn(archive.disk).equals(archive.owners), false))
+                .map(Source::disk);
     }
 
     /** The archive that has the most of a file, since a host that was lost before the others has only its start. */
@@ -168,10 +169,13 @@ public final class InheritedFiles {
         return limits.getOrDefault(folder, 0L);
     }
 
-    private static <T> T orElse(Supplier<T> read, T whileAway) {
+    private <T> T orElse(Supplier<T> read, T whileAway) {
         try {
             return read.get();
-        } catch (UncheckedIOException _) {
+        } catch (UncheckedIOException e) {
+            if (!mayBeAway) {
+                throw e;
+            }
             return whileAway;
         }
     }

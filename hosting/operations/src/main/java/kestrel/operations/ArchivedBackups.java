@@ -42,7 +42,7 @@ public final class ArchivedBackups {
     /** Not the folder that they are stored in, or one whose upload was cut short would look finished on its host. */
     private static final String UPLOADS = "uploads";
 
-    private static final String BAD_MANIFEST = "its manifest is damaged";
+    private static final String BAD_MANIFEST = "its manifest cannot be read";
 
     private ArchivedBackups() {}
 

@@ -178,10 +178,10 @@ final class BackupShelf {
             Folder root = new Folder(archive, path, RecordFile.clusterId(archive, path + "/" + Manifest.FILE));
             return Manifest.find(root).map(manifest -> new Item(path, manifest));
         } catch (UncheckedIOException e) {
-            if (hasManifest(path)) {
+            if (archive.canChangeFiles() && hasManifest(path)) {
                 throw e;
             }
-            // Another process has dropped it meanwhile.
+            // Another process has dropped it meanwhile, or a bucket has moved it to cold storage.
             return Optional.empty();
         }
     }

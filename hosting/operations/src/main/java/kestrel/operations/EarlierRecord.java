@@ -2,6 +2,7 @@ package kestrel.operations;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import kestrel.cluster.ArchiveOwner;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFile;
 import kestrel.cluster.ClusterFolder;
@@ -24,6 +26,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.Proof;
 import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
@@ -57,7 +60,7 @@ final class EarlierRecord {
         this.saved = saved;
         candidates.forEach((name, archive) -> {
             try {
-                Set<String> leftOut = foreignFolders(name, archive);
+                Set<String> leftOut = foreignFolders(name, archive, candidates.values());
                 if (!leftOut.containsAll(logs().keySet())) {
                     archives.add(new InheritedFiles.Source(name, archive, leftOut, List.of()));
                 }
@@ -78,8 +81,10 @@ final class EarlierRecord {
         heir.damagedFiles()
                 .forEach(file -> Progress.say("no archive that was found has all of " + file
                         + "; keep every other copy, and put a sound one in " + folder.archiveDir()));
-        if (!heir.pendingFolders().isEmpty()) {
+        if (!heir.unsettledFolders().isEmpty()) {
             new InheritanceFile(folder).write(heir);
+        }
+        if (!heir.pendingFolders().isEmpty()) {
             Progress.say("the venue will copy its older records from "
                     + archives.stream().map(InheritedFiles.Source::name).collect(Collectors.joining(" and "))
                     + " while it runs; keep that until kestrel archive no longer names it");
@@ -125,7 +130,7 @@ final class EarlierRecord {
     }
 
     private InheritedFiles inherited() {
-        return new InheritedFiles(archives, limits(), saved.id());
+        return new InheritedFiles(archives, limits(), saved.id(), false);
     }
 
     private Map<String, Long> limits() {
@@ -167,10 +172,17 @@ final class EarlierRecord {
     }
 
     /** Each log is judged by itself. Beside one that may be another history's, only those count that show their own. */
-    private Set<String> foreignFolders(String name, Disk archive) {
+    private Set<String> foreignFolders(String name, Disk archive, Collection<Disk> all) {
         Map<String, Kinship> logs = new LinkedHashMap<>();
         logs().forEach((folder, start) -> logs.put(folder, kinship(name, files(archive, folder), start)));
-        boolean isDisproven = logs.containsValue(Kinship.DISPROVEN);
+        logs().forEach((folder, start) -> {
+            if (logs.get(folder) == Kinship.FILED && isContradicted(archive, all, folder, start)) {
+                logs.put(folder, Kinship.DISPROVEN);
+            }
+        });
+        // Both sites' files have the same tag, and after a forced promotion not the same entries.
+        boolean isDisproven =
+                logs.containsValue(Kinship.DISPROVEN) || ArchiveOwner.isOfAnotherSite(archive, saved.site());
         if (!isDisproven && !logs.containsValue(Kinship.UNPROVEN)) {
             return Set.of();
         }
@@ -184,9 +196,33 @@ final class EarlierRecord {
                 passedOver.add(folder);
             }
         });
-        Progress.say("what " + name + " has of " + String.join(", ", passedOver)
-                + " from before the backup may be of another history, and is not taken");
+        if (!passedOver.isEmpty()) {
+            Progress.say("what " + name + " has of " + String.join(", ", passedOver)
+                    + " from before the backup may be of another history, and is not taken");
+        }
         return foreign;
+    }
+
+    /** Whether a log's last entry is not in a copy that leads to the backup. */
+    private boolean isContradicted(Disk archive, Collection<Disk> all, String folder, Cursor start) {
+        Segments own = files(archive, folder);
+        Cursor last = own.startCursor(own.starts().last());
+        if (last == null) {
+            return false;
+        }
+        Block block = new Block(READ_BYTES);
+        Cursor end = own.scan(last, start.position(), block);
+        return end.position() < start.position()
+                && all.stream().anyMatch(other -> {
+                    try {
+                        Segments theirs = files(other, folder);
+                        return theirs.prove(end, Long.MAX_VALUE, READ_BYTES, block) == Proof.FALSE
+                                && theirs.prove(start, Long.MAX_VALUE, READ_BYTES, block) == Proof.GENUINE;
+                    } catch (UncheckedIOException _) {
+                        // That archive is left out, and named, in its own turn.
+                        return false;
+                    }
+                });
     }
 
     private Kinship kinship(String archive, Segments files, Cursor start) {

@@ -3,6 +3,8 @@ package kestrel.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -15,6 +17,7 @@ import kestrel.log.Archive;
 import kestrel.log.Folder;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.platform.Disk;
 import kestrel.protocol.Stamp;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,26 @@ class BackupShelfTest {
 
         assertThat(abandoned).doesNotExist();
         assertThat(slow).exists();
+    }
+
+    @Test
+    void oneThatABucketWillNotGiveIsPassedOver() {
+        String cold = backUp(NOON, NOON);
+        String later = backUp(NOON.plusSeconds(1), NOON.plusSeconds(1));
+        Disk bucket = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("open")
+                            && arguments[0].toString().startsWith(cold)) {
+                        throw new UncheckedIOException(new IOException("403 InvalidObjectState"));
+                    }
+                    return method.getName().equals("canChangeFiles")
+                            ? false
+                            : method.invoke(new FolderDisk(archive), arguments);
+                });
+        BackupShelf shelf = new BackupShelf(bucket);
+
+        assertThat(shelf.finished()).extracting(BackupShelf.Item::path).containsExactly(later);
+        assertThat(shelf.unreadable(shelf.finished())).containsExactly(cold);
     }
 
     private List<BackupShelf.Item> finished() {

@@ -21,6 +21,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -28,6 +29,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Stamp;
@@ -126,6 +128,55 @@ class EarlierRecordTest {
         new FolderDisk(files).create("heir/archive/owner/" + owner).close();
 
         assertThat(heirsArchive().copyRest(LEDGER, "twin")).isEqualTo(owner.endsWith("west"));
+    }
+
+    @Test
+    void damageIsStillNamedIfTheRestoreCopiedEverything() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        flip(ledgerFile("a", 1), 100);
+
+        record("a").handTo(heir(), Long.MAX_VALUE);
+
+        assertThat(heirsArchive().damagedFiles()).hasSize(1);
+        assertThat(heirsArchive().pendingFolders()).isEmpty();
+    }
+
+    @Test
+    void aRestoreFailsIfAnArchiveStopsAnsweringBeforeItIsCopied() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        EarlierRecord record = record("a");
+        ClusterFolder.deleteTree(files.resolve("a/ledger"));
+        Files.createFile(files.resolve("a/ledger"));
+
+        assertThatThrownBy(() -> record.handTo(heir(), Long.MAX_VALUE)).hasMessageContaining("cannot be copied");
+    }
+
+    @Test
+    void theOtherSitesLogCountsOnlyIfItsChainLeadsToTheBackup() {
+        write("a", LEDGER, 120, TAG);
+        write("a", SHARD, 50, TAG);
+        new FolderDisk(files).create("a/owner/site-1-west").close();
+
+        Disk archive = record("a").handTo(heir(), Long.MAX_VALUE);
+
+        assertThat(readable(archive, LEDGER)).isEqualTo(start);
+        assertThat(archive.list(SHARD)).isEmpty();
+    }
+
+    @Test
+    void anAbandonedLogWithNoMarkGivesWayToOneThatLeadsToTheBackup() {
+        write("west", SHARD, 120, TAG);
+        Log.create(
+                new Folder(
+                        new FolderDisk(files.resolve("east")),
+                        SHARD,
+                        heir().file().id(),
+                        TAG),
+                1,
+                new Encoder().u8(1));
+
+        assertThat(readable(record("east", "west").handTo(heir(), Long.MAX_VALUE), SHARD))
+                .isEqualTo(start);
     }
 
     @Test

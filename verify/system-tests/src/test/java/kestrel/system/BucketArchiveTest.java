@@ -287,8 +287,11 @@ class BucketArchiveTest {
         try (TestCluster cluster = new TestCluster(
                 scratch.resolve("before"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=200")) {
             cluster.upAndFund();
-            while (cluster.firstLedgerFile("settlement-0") < 10_000) {
-                cluster.trade(1000);
+            for (int trimmed = 0; trimmed < 2; trimmed++) {
+                long start = cluster.firstLedgerFile("settlement-0");
+                while (cluster.firstLedgerFile("settlement-0") <= start) {
+                    cluster.trade(1000);
+                }
             }
             trades = cluster.succeed("trades");
             cluster.succeed("backup", "--to=" + backup);
@@ -301,12 +304,18 @@ class BucketArchiveTest {
             byte[] damaged = sound.clone();
             damaged[sound.length - 1] ^= 1;
             Files.write(last, damaged);
+            Path first = ledger.resolve("0".repeat(20) + ".segment");
+            Path away = Files.move(first, scratch.resolve("first-of-after"));
             assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after")
                             .err())
                     .contains("is damaged");
             assertThat(cluster.folder.credentialFile("archive")).doesNotExist();
             // As the restores of earlier releases left it.
             Files.write(last, Arrays.copyOf(sound, sound.length + 100));
+            assertThat(useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after")
+                            .err())
+                    .contains("has the ledger just before");
+            Files.move(away, first);
             useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "after").output();
             Files.delete(cluster.folder.credentialFile("archive"));
             cluster.succeed("up");

@@ -74,16 +74,15 @@ class ScheduledBackupTest {
 
         Files.delete(ledger.resolve(FolderDisk.readOnly(ledger).list("").get(1)));
         assertThat(check().err()).containsPattern("damaged or missing at position [1-9]");
+        assertThat(check().code()).isEqualTo(1);
         Invocation.in(files.resolve("new"), "restore", "--from=" + backups().getLast())
                 .output();
 
         Files.delete(ledger.resolve(FIRST));
-        assertThat(Invocation.in(
-                                files.resolve("gap"),
-                                "restore",
-                                "--from=" + backups().getLast())
-                        .err())
-                .contains("damaged or missing at position 0");
+        Invocation overGap = Invocation.in(
+                files.resolve("gap"), "restore", "--from=" + backups().getLast());
+        assertThat(overGap.code()).isZero();
+        assertThat(overGap.err()).contains("damaged or missing at position 0");
         assertThat(ClusterFolder.exists(files.resolve("gap"))).isTrue();
     }
 

@@ -9,7 +9,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -233,8 +232,7 @@ public final class FolderDisk implements Disk {
     @Override
     public boolean isMounted() {
         try {
-            MountTable table = MountTable.parse(
-                    new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8));
+            MountTable table = MountTable.read();
             // Storage that hangs or fails cannot be asked for its real path, so its name is tried first.
             Path named = mountPoint.toAbsolutePath().normalize();
             Path parent = named.getParent();

@@ -24,10 +24,15 @@ record FreshListing(Path root, Function<String, List<String>> lister) {
     /** Whether every change goes through this machine's kernel, so that any listing is fresh. */
     static boolean isLocal(Path folder) {
         try {
-            return LOCAL.contains(Files.getFileStore(folder).type());
+            return LOCAL.contains(Files.getFileStore(folder).type()) && isLocal(folder.toRealPath(), MountTable.read());
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** A file store names the first mount at its point, which a network mount may cover. */
+    static boolean isLocal(Path real, MountTable table) {
+        return LOCAL.containsAll(table.typesAlong(real));
     }
 
     List<String> of(String folder) throws IOException {

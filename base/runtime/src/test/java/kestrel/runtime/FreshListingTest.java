@@ -43,6 +43,18 @@ class FreshListingTest {
         assertThatThrownBy(() -> fresh.of("")).hasMessageContaining("cache of listings");
     }
 
+    @Test
+    void aNetworkMountOnABoundFolderIsNotLocal() {
+        MountTable table = MountTable.parse("""
+                20 1 8:1 / / rw - ext4 /dev/sda1 rw
+                21 20 8:1 /witness /witness rw - ext4 /dev/sda1 rw
+                22 21 0:50 / /witness rw shared:1 - fuse.sshfs :/exported rw
+                """);
+
+        assertThat(FreshListing.isLocal(Path.of("/witness"), table)).isFalse();
+        assertThat(FreshListing.isLocal(Path.of("/witness-2"), table)).isTrue();
+    }
+
     /** It remembers absent names for ever, and a listing until this host makes a file there. */
     private List<String> listThroughMount(String folder) {
         if (absent.contains(folder) || Files.notExists(root.resolve(folder))) {

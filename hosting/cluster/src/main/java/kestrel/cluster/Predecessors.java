@@ -33,6 +33,7 @@ public final class Predecessors implements OldArchives {
     private static final String STORAGE = ".folder";
     private static final String UP_TO = "restored-up-to";
     private static final String OWN = "own" + STORAGE;
+    private static final String NO_ARCHIVE = "no archive of it is known";
     private static final String NEEDS_NO_LEASE =
             "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
 
@@ -58,6 +59,11 @@ public final class Predecessors implements OldArchives {
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
+        // Otherwise the archive of a cluster that the backup's venue once replaced would pass for its own.
+        boolean lacksOwn = backup.file().history() != History.UNKNOWN
+                && places.stream()
+                        .noneMatch(place -> canPostIn(
+                                HistoryFolders.storageOf(place.toAbsolutePath().normalize())));
         Set<Path> owed = new HashSet<>();
         for (Path note : earlier.archiveNotes()) {
             Path place = isBucket(note) ? note : storageIn(note);
@@ -90,6 +96,9 @@ public final class Predecessors implements OldArchives {
             RestoredUpTo upTo = inherits
                     ? earlier.upTo()
                     : new RestoredUpTo(last.listing().history(), last.version(), doubt(backup, last));
+            if (lacksOwn) {
+                upTo = new RestoredUpTo(upTo.history(), upTo.venueVersion(), NO_ARCHIVE);
+            }
             DurableFiles.write(notes.resolve(UP_TO), upTo.toml(), DurableFiles.PRIVATE);
             // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
             // missing.
@@ -98,7 +107,7 @@ public final class Predecessors implements OldArchives {
             throw CommandException.cannot("write to", notes, e);
         }
         DurableFiles.syncTree(notes);
-        return !places.isEmpty();
+        return !places.isEmpty() && !lacksOwn;
     }
 
     @Override
@@ -156,7 +165,7 @@ public final class Predecessors implements OldArchives {
         OldWitness.notedIn(cluster).ifPresent(pairs::add);
         standbys.stream().filter(upTo::isBefore).forEach(later -> pairs.add(later.sites()));
 
-        String doubt = archives.isEmpty() ? "no archive of it is known" : upTo.doubt();
+        String doubt = archives.isEmpty() ? NO_ARCHIVE : upTo.doubt();
         long leaseNanos = 0;
         for (Sites pair : pairs) {
             // Only the live site's archive has a note of the pair.

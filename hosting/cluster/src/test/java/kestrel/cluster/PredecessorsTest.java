@@ -103,6 +103,14 @@ class PredecessorsTest {
     }
 
     @Test
+    void anAncestorsArchiveDoesNotPassForTheOldClusters() throws IOException {
+        ClusterFolder opened = restore(first, ALONE, false);
+        ClusterFolder.deleteTree(opened.archiveDir());
+
+        assertThat(post(restore(opened, ALONE, false)).failure()).contains("no archive of it is known");
+    }
+
+    @Test
     void theLeaseOfAnOldSiteIsWaitedOut() throws IOException {
         assertThat(post(restore(first, attached, false)).stopsWithinNanos())
                 .isGreaterThan(Fence.STOPS_WITHIN_NANOS + attached.sites().leaseNanos());

@@ -75,3 +75,16 @@ A model that wrote none of them read their changes to fault tests and checkers.
 | `578961b6` | The load generator no longer reorders late rejects. `FixMemoryTest` has shorter names, and lost the case of a table that is gone | The first is stricter. The second was weaker, since a session that kept all of the shorter names stayed within 12 MiB. **Its budget is now 4 MiB**; the session's own reports need over 1 |
 | `c9149059` | The simulator reads logs through `Program` | As strict: the same comparisons, moved |
 | `80aae14e` | The case of waiting reads was deleted | It never showed its bug reliably. `DoorMemoryTest` holds the bound that replaced it, but nothing checks the collector's pauses |
+
+## After `a553feb1`
+
+Model testers that wrote none of these read each change to an existing test, model or checker. Those not named here are as strict, or stricter.
+
+| What | Change | Verdict |
+|---|---|---|
+| `MaintenanceTest`, `ConsensusTest`, `StopLeaseTest` | A member that the keeper used to take back now waits | As strict on safety. **Weaker on availability**, since [the keeper is gone](replaced-machines.md). The lost promise is a known issue |
+| The checker's `QuoteRules.judgeLock` | The first quote after a `protect` may lock in full | **Weaker than the fix needs**: the product may do so only while the protect is unanswered. Not yet narrowed |
+| `SeedsTest` | Two rare paths are staged | Slightly weaker, with reason: the hole need no longer come amid a storm. The floor on checked runs that the reviewer asked for is added |
+| The chaos runs' sizes | Rounded up | Looser, with reason: above zero now means a byte |
+| `CapacityTest` | Heaps follow the bytes of an order, and one case places other keys' orders first | The same answers. That case is slightly weaker, since its table is under half full |
+| `ScheduledBackupTest` | A restore over a lost start of the ledger succeeds | Reversed, since the refusal was the bug. It now asserts the exit codes, as the reviewer asked |

@@ -36,7 +36,17 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| FIX | A Logon can displace the session's holder and then be refused, if another client takes the key's last connection or slice, or the holder's own modulus, [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md) |
+| Funds members | At the first start after an upgrade from `a553feb1`, a member has no saved moves until its state has loaded, so a replaced machine might count. A gateway's undone move can come back. `restart` and `hand-over` choose by the cluster file |
+| Restores | One backup that is restored twice may give two venues that pay. So may a backup from before `standby init`, with `--no-archive`, and a standby's backup after a forced detach that never reached the witness. A second restore may lack old logs that the first has yet to copy |
+| Archives | Storage that was never mounted passes for the archive, and `down` can succeed over damage. The background copy marks a folder as done while one of several old archives is away. After a gap in the ledger, `backup --to` and `standby init` fail. With scheduled backups off, an upgrade stops the expiry until the next `backup` |
+| The standby | A healed member can lack `witness.toml`. A smaller standby is ready until it runs out of memory. A witness in a folder is not probed. `force-recover --list` names the later pieces of a long step as lost |
+| Reads | The gateways' lists and `orders --closed` do not wait for an uncross. `audit` passes another partition's trades for 2 s after a halt |
+| Memory | Full books beside full backlogs can exceed matching's heap. No limit counts a breaker's prices, or funds' `PartFills` |
+| FIX | A resent MassQuote was told `shard_recovering` although its first copy had applied (seen once). A ladder that cannot be counted after a gap keeps its account in a mass cancel's reach |
+| Splits | Moving accounts' timers wait for a split's end. Only the Java library makes a freeze wait for the new partition |
+| Retries | They were refused as `overloaded` behind a jammed account (seen once). A withdrawal that is refused as `venue_halted` has used up its reference |
+
+[Unreleased work](unreleased-work.md) names five more.
 
 ## Testers' leads that nobody has followed
 
@@ -46,8 +56,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 - Two members of a new partition that lose all their snapshots at once say that they have lost their logs, and stay down, although the third is whole.
 - By reading, an HTTP copy of a WebSocket's `cancel_after` binds the timer to no session, so its firing may not stop that session's orders on their way.
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
-
-A model tester saw two more once, before release 0.6.0. After an upgrade from 0.5.0 with no backup yet, `shard rebuild` refused the transfer lane. And `backup --to` printed a stack trace when the ledger could not be read.
 
 ## Explained, and not fixed
 

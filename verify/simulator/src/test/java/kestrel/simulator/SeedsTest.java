@@ -47,6 +47,7 @@ class SeedsTest {
         Batch batch = Batch.run(1_000_000, STAGED_RUNS, story, Math.min(4, Batch.threadsFor(0)), false, _ -> {});
         assertThat(batch.failures()).isEmpty();
         assertThat(batch.missedPaths()).doesNotContain(path);
+        assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(STAGED_RUNS / 2);
     }
 
     /**

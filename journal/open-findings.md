@@ -43,6 +43,7 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | Reads | The gateways' lists and `orders --closed` do not wait for an uncross. `audit` passes another partition's trades for 2 s after a halt |
 | Memory | Full books beside full backlogs can exceed matching's heap. No limit counts a breaker's prices, or funds' `PartFills` |
 | FIX | A resent MassQuote was told `shard_recovering` although its first copy had applied (seen once). A ladder that cannot be counted after a gap keeps its account in a mass cancel's reach |
+| Freezes | An unfreeze that was only ever refused as `rate_limited` could undo a later freeze, and a paced freeze could land after a later unfreeze |
 | Splits | Moving accounts' timers wait for a split's end. Only the Java library makes a freeze wait for the new partition |
 | Retries | They were refused as `overloaded` behind a jammed account (seen once). A withdrawal that is refused as `venue_halted` has used up its reference |
 

@@ -54,7 +54,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 - `down` failed twice just after the second `kestrel archive` of a move to a bucket, although the bucket was whole. With a hung bucket it takes 21 s to fail.
 - An archive file that was overwritten with garbage longer than the log stays long once it is mended, and `restore` then warns of a gap that is not there.
 - A read beyond its key's rate is retried by the gateway, and ends as 504 where the manual has 429.
-- Two members of a new partition that lose all their snapshots at once say that they have lost their logs, and stay down, although the third is whole.
 - By reading, an HTTP copy of a WebSocket's `cancel_after` binds the timer to no session, so its firing may not stop that session's orders on their way.
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
 

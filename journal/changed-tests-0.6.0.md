@@ -88,3 +88,7 @@ Model testers that wrote none of these read each change to an existing test, mod
 | The chaos runs' sizes | Rounded up | Looser, with reason: above zero now means a byte |
 | `CapacityTest` | Heaps follow the bytes of an order, and one case places other keys' orders first | The same answers. That case is slightly weaker, since its table is under half full |
 | `ScheduledBackupTest` | A restore over a lost start of the ledger succeeds | Reversed, since the refusal was the bug. It now asserts the exit codes, as the reviewer asked |
+| `ReplacedMachineTest`, `MemberDrill` (both new) | A member beside the old machine may be recovered if it does not count. The drill draws fewer combinations | **Weaker than their first versions**, and not yet restored |
+| `replication.pml` | No keeper; a replaced machine | As strict for the rules that remain. It assumes, and does not check, that a member which is out and recovered on one answer begins again when it hears of a move |
+
+The later changes to `BackupTest`, which expects one more column, and to `LostShardTest`, whose helpers moved, have had no review.

@@ -37,7 +37,7 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | Part | Suspicion |
 |---|---|
 | Funds members | At the first start after an upgrade from `a553feb1`, a member has no saved moves until its state has loaded, so a replaced machine might count. A gateway's undone move can come back. `restart` and `hand-over` choose by the cluster file |
-| Restores | One backup that is restored twice may give two venues that pay. So may a backup from before `standby init`, with `--no-archive`, and a standby's backup after a forced detach that never reached the witness. A second restore may lack old logs that the first has yet to copy |
+| Restores | One backup that is restored twice may give two venues that pay. So may a backup from before `standby init`, with `--no-archive`, and a standby's backup after a forced detach that never reached the witness. An earlier history on the same storage, a copy of the archive, or any `--archive` passes for the old cluster's, which then gets no notice. A second restore may lack old logs that the first has yet to copy |
 | Archives | Storage that was never mounted passes for the archive, and `down` can succeed over damage. The background copy marks a folder as done while one of several old archives is away. After a gap in the ledger, `backup --to` and `standby init` fail. With scheduled backups off, an upgrade stops the expiry until the next `backup` |
 | The standby | A healed member can lack `witness.toml`. A smaller standby is ready until it runs out of memory. A witness in a folder is not probed. `force-recover --list` names the later pieces of a long step as lost |
 | Reads | The gateways' lists and `orders --closed` do not wait for an uncross. `audit` passes another partition's trades for 2 s after a halt |

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""D127: a quote locks only the increase on each side.
+"""A quote locks only the increase on each side.
 
 An account with 2,000 has a ladder that locks 900, and nothing has traded. While its shard stalls, it sends a protect and the same
 ladder again, as every FIX MassQuote with tag 9004 does. Then it sends an order of 500 on the healthy shard. The control sends no protect.

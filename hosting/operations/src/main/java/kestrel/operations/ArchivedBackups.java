@@ -77,6 +77,7 @@ public final class ArchivedBackups {
         });
         // Nothing is deleted from a bucket, so its others need not be read.
         List<Item> finished = archive.canChangeFiles() ? shelf.finished() : List.of(taken);
+        pinStart(site, taken.manifest());
         pin(site, twins, finished.stream().map(Item::manifest).toList());
         announce(site, taken.manifest().note());
         BackupShelf.expired(finished, now, site.folder.spec().tuning()).stream()
@@ -202,6 +203,24 @@ public final class ArchivedBackups {
                             .allMatch(members -> members.stream().filter(saves).count() > members.size() / 2),
                     "too few members have noted it");
         });
+    }
+
+    /**
+     * Without a record of requests, the archive would begin at the backup's end, after its lanes' snapshots. No restore needs what lies
+     * between, so this waits for nobody.
+     */
+    static void pinStart(Site site, Manifest backup) {
+        if (site.folder.spec().tuning().recordMicros() == 0) {
+            List<Long> starts = backup.fundsParts().stream()
+                    .map(part -> part.start().position())
+                    .toList();
+            BackupPins pin = new BackupPins(List.of(new BackupPins.Pin(BackupPins.STARTS, starts)));
+            Survey survey = site.survey();
+            backup.fundsParts().stream()
+                    .flatMap(part -> survey.copies(part.service()).stream())
+                    .forEach(member ->
+                            site.remote.call(member.process(), MessageType.PIN_BACKUPS, pin.write(), Decoder::flag));
+        }
     }
 
     /** A server has no operator's key, so it asks the leader as a peer. */

@@ -88,6 +88,7 @@ public final class Backup {
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         Manifest manifest = copy(site, path, earlier, null);
+        ArchivedBackups.pinStart(site, manifest);
         if (site.survey().isOfStandby()) {
             ArchivedBackups.pin(site, List.of(BackupPins.ELSEWHERE), List.of(manifest));
             return manifest;

@@ -24,6 +24,9 @@ public record BackupPins(List<Pin> pins) {
     /** In place of a twin, for a standby's backups that are in no archive. The live site logs its own. */
     public static final String ELSEWHERE = "";
 
+    /** In place of a twin, for where the latest backups' logs start. A lane that is rebuilt from one replays from there. */
+    public static final String STARTS = "(starts)";
+
     static final BackupPins NONE = new BackupPins(List.of());
 
     private static final Comparator<Pin> LATEST_FIRST =
@@ -69,6 +72,10 @@ public record BackupPins(List<Pin> pins) {
         for (Pin pin : pins) {
             // A backup from before the partition needs it from its fork.
             long end = partition < pin.ends.size() ? pin.ends.get(partition) : logged.from();
+            if (pin.twin.equals(STARTS)) {
+                kept.add(end);
+                continue;
+            }
             all.add(end);
             if (!pin.twin.equals(ELSEWHERE)) {
                 archived.add(end);

@@ -46,6 +46,12 @@ class BackupPinsTest {
     }
 
     @Test
+    void aBackupsStartIsKeptButIsNoBackupOfTheArchive() {
+        assertThat(pins(BackupPins.STARTS, 5, 15, 25).addTo(new ArchiveScope(0, List.of(20L, 30L)), PLACEMENT, 0))
+                .isEqualTo(new ArchiveScope(0, List.of(15L, 20L, 25L, 30L)));
+    }
+
+    @Test
     void aYoungerPartitionIsNeededFromItsFork() {
         assertThat(pins("s", 10)
                         .addTo(new ArchiveScope(25, List.of()), PLACEMENT, 1)

@@ -25,7 +25,9 @@ final class Limits {
     static final long LEAST_SILENCE_NANOS = 1_000_000_000;
     /** A WebSocket with this much unsent is closed. */
     static final long UNSENT_BYTES = 32 << 20;
-    /** Beyond this many unanswered calls, a WebSocket's operations wait. */
+    /** The most that a private stream sends between two pings. A link must carry it within the limit of silence. */
+    static final int UNPINGED_BYTES = 32 * 1024;
+    /** Beyond this many unanswered reads a WebSocket's reads wait, and beyond as many other calls all its operations do. */
     static final int OPEN_CALLS = 256;
 
     /** A WebSocket is still read, for its pongs, until so many of its operations wait, or so many bytes of them. */

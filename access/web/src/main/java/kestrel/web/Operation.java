@@ -126,6 +126,10 @@ enum Operation {
         return this == CANCEL_ON_DISCONNECT || this == STOP_TIMER;
     }
 
+    boolean onlyReads() {
+        return !isRequest() && !isOfTimer() && this != DEPOSIT && this != WITHDRAW;
+    }
+
     boolean readsAccount() {
         return this == STATUS || this == ORDERS || this == BALANCES || this == FILLS || this == CLOSED_ORDERS;
     }

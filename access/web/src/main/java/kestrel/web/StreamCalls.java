@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import kestrel.client.Client;
+import kestrel.client.ClientException;
 import kestrel.protocol.Reason;
 
 /**
- * A trading stream's operations that are not requests, from their start until their replies are written. A read of funds waits
- * apart, so that no order waits behind it, while its peer leaves answers unread or its key has the same read open many times.
+ * A trading stream's operations that are not requests, from their start until their replies are written. Reads wait apart, so
+ * that no order waits behind them: first for a place among the socket's, and a read of funds then while its peer leaves answers unread or
+ * its key has the same read open many times.
  */
 final class StreamCalls {
     private static final int REPLY_BYTES_PER_TURN = 64 * 1024;
+    private static final int STARTS_PER_TURN = 96;
+    private static final int QUEUED_BYTES = 4 * Limits.WAITING_BYTES;
     /** Its futures, and its place in the client. */
     private static final int CALL_BYTES = 640;
 
@@ -28,7 +32,7 @@ final class StreamCalls {
         void awaitEndOfTurn();
     }
 
-    private record Read(Fields fields, long sinceNanos) {}
+    private record Read(Operation operation, Fields fields, long sinceNanos) {}
 
     /** A call that has completed. */
     private record Reply(Operation operation, Fields fields, AnswerShare share, IntSupplier write) {}
@@ -44,7 +48,16 @@ final class StreamCalls {
     /** By partition, those that are open, and not put off by funds. */
     private final Map<Integer, Integer> lists = new HashMap<>(0);
 
+    /** The reads that wait for a place. */
+    private final ArrayDeque<Read> queued = new ArrayDeque<>(1);
+
+    private long queuedBytes;
+    private boolean usesTimers;
+    private boolean hasAskedForGuard;
     private int open;
+    /** Transfers and timers' calls. */
+    private int openWithEffect;
+
     private int unstarted;
     /** Those that took their answers' memory at their start. */
     private int openWithShare;
@@ -60,20 +73,66 @@ final class StreamCalls {
         keyId = socket.login.key().id();
     }
 
-    boolean isFull() {
-        return open + unstarted >= Limits.OPEN_CALLS;
+    boolean hasAskedForGuard() {
+        return hasAskedForGuard;
     }
 
     boolean hasRoomForRenewal() {
-        return open + unstarted < 2 * Limits.OPEN_CALLS;
+        return openWithEffect < 2 * Limits.OPEN_CALLS;
     }
 
     long heldBytes() {
-        return fieldBytes + (long) CALL_BYTES * (open + lines.size());
+        return fieldBytes + queuedBytes + (long) CALL_BYTES * (open + lines.size());
+    }
+
+    /** Returns false if it must wait, and with it all that follows. */
+    boolean offer(Operation operation, Fields fields) {
+        usesTimers |= operation.isOfTimer();
+        hasAskedForGuard |= operation == Operation.CANCEL_ON_DISCONNECT;
+        if (!operation.onlyReads()) {
+            return (operation == Operation.RENEW_TIMER ? hasRoomForRenewal() : openWithEffect < Limits.OPEN_CALLS)
+                    && start(operation, fields);
+        }
+        if (queued.isEmpty() && hasPlaceForRead() && start(operation, fields)) {
+            return true;
+        }
+        if (queued.size() < Limits.WAITING_OPERATIONS && queuedBytes < QUEUED_BYTES) {
+            queued.add(new Read(operation, fields, shift.nanos()));
+            queuedBytes += fields.heldBytes();
+            return true;
+        }
+        if (usesTimers) {
+            // To stop reading would hide the pongs and renewals that come behind it.
+            throw HttpError.of(Reason.OVERLOADED, "the socket has too many reads waiting");
+        }
+        return false;
+    }
+
+    private boolean hasPlaceForRead() {
+        return open - openWithEffect + unstarted < Limits.OPEN_CALLS;
+    }
+
+    private void startQueued() {
+        for (int left = STARTS_PER_TURN; !queued.isEmpty() && hasPlaceForRead(); left--) {
+            if (left == 0) {
+                owner.awaitEndOfTurn();
+                return;
+            }
+            Read next = queued.removeFirst();
+            try {
+                if (!start(next.operation, next.fields)) {
+                    queued.addFirst(next);
+                    return;
+                }
+            } catch (HttpError | ClientException e) {
+                var _ = owner.fail(next.fields, HttpError.of(e));
+            }
+            queuedBytes -= next.fields.heldBytes();
+        }
     }
 
     /** Returns false if it must wait for room for its answer. */
-    boolean offer(Operation operation, Fields fields) {
+    private boolean start(Operation operation, Fields fields) {
         if (!shift.loop.doors().holdsLease() && !operation.isAnsweredByFunds()) {
             throw HttpError.outOfTouch();
         }
@@ -81,7 +140,7 @@ final class StreamCalls {
             Line line = lines.computeIfAbsent(ReadTurns.Question.of(keyId, operation, fields), Line::new);
             fieldBytes += fields.heldBytes();
             countUnstarted(1);
-            line.reads.add(new Read(fields, shift.nanos()));
+            line.reads.add(new Read(operation, fields, shift.nanos()));
             line.start();
             if (!line.reads.isEmpty() && !shift.readTurns.mayWait(keyId, unstarted)) {
                 fieldBytes -= line.take(line.reads.removeLast()).heldBytes();
@@ -125,6 +184,7 @@ final class StreamCalls {
             }
         }
         startReads();
+        startQueued();
         if (socket.isOpen() && !replies.isEmpty()) {
             owner.awaitEndOfTurn();
         }
@@ -137,6 +197,7 @@ final class StreamCalls {
     }
 
     void close() {
+        queued.clear();
         List.copyOf(lines.values()).forEach(Line::leave);
         // Not now, since this may be inside another socket's turn.
         while (!replies.isEmpty()) {
@@ -168,6 +229,7 @@ final class StreamCalls {
 
     private void await(Operation operation, Fields fields, AnswerShare share, CompletableFuture<Calls.Body> answer) {
         open++;
+        openWithEffect += operation.onlyReads() ? 0 : 1;
         var _ = answer.whenComplete((body, failure) -> shift.loop.post(() -> onCompleted(new Reply(
                 operation,
                 fields,
@@ -188,6 +250,7 @@ final class StreamCalls {
 
     private void end(Reply reply) {
         open--;
+        openWithEffect -= reply.operation.onlyReads() ? 0 : 1;
         fieldBytes -= reply.fields.heldBytes();
         boolean hadShare = reply.share.release();
         if (reply.operation.readsAccount()) {

@@ -132,6 +132,16 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
+    public boolean needsPongs() {
+        return true;
+    }
+
+    @Override
+    public boolean isGuarded() {
+        return calls.hasAskedForGuard();
+    }
+
+    @Override
     public void onHeard(long silenceNanos) {
         proxy.onHeard(silenceNanos);
     }
@@ -257,7 +267,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
 
     private void serveBacklog() {
         int left = OPERATIONS_PER_TURN;
-        for (; left > 0 && client.isReady() && !calls.isFull() && !backlog.isEmpty(); left--) {
+        for (; left > 0 && client.isReady() && !backlog.isEmpty(); left--) {
             if (!serve(backlog.first())) {
                 break;
             }
@@ -280,7 +290,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
                 && serve(fields);
     }
 
-    /** Returns false if it must wait for room: in the session's window, or for its answer. */
+    /** Returns false if it must wait for room: in the session's window, or among the calls. */
     private boolean serve(Fields fields) {
         boolean isRequest = false;
         try {

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -41,6 +42,16 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     /** What is served over it. */
     interface Stream {
         void onMessage(ByteBuf message);
+
+        /** Whether its peer's pongs may come to stand for the peer's life, so that pings must not queue behind much. */
+        default boolean needsPongs() {
+            return false;
+        }
+
+        /** Whether they may do so already. A long message then goes in fragments, with pings between them. */
+        default boolean isGuarded() {
+            return false;
+        }
 
         /** Any frame has come, and the peer may now be silent for this long. */
         default void onHeard(long silenceNanos) {}
@@ -108,6 +119,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private long silenceNanos = Limits.SILENCE_NANOS;
     private long heardNanos;
     private long pingedNanos;
+    private long unpingedBytes;
     private long fragmentBytes;
     private long streamBytes;
     private boolean flushDue;
@@ -200,8 +212,14 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     /** Closes the socket instead, if the client is too far behind. */
     void send(Json message) {
-        if (!closed) {
-            write(new TextWebSocketFrame(message.copy(channel.alloc())));
+        if (closed) {
+            return;
+        }
+        ByteBuf text = message.copy(channel.alloc());
+        if (stream == null || !stream.needsPongs()) {
+            write(new TextWebSocketFrame(text));
+        } else if (admits(text)) {
+            queueAmongPings(text, stream.isGuarded() ? Limits.UNPINGED_BYTES : Integer.MAX_VALUE);
         }
     }
 
@@ -334,7 +352,29 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private void ping() {
         pingedNanos = shift.nanos();
-        write(question == 0 ? new PingWebSocketFrame() : new PingWebSocketFrame(Unpooled.copyLong(question)));
+        write(nextPing());
+    }
+
+    private PingWebSocketFrame nextPing() {
+        unpingedBytes = 0;
+        return question == 0 ? new PingWebSocketFrame() : new PingWebSocketFrame(Unpooled.copyLong(question));
+    }
+
+    /** Buffers on the way can hold seconds of output, and a ping by the clock comes behind all of that. */
+    private void queueAmongPings(ByteBuf text, int frameBytes) {
+        boolean isLast = false;
+        for (boolean isFirst = true; !isLast; isFirst = false) {
+            isLast = text.readableBytes() <= frameBytes;
+            ByteBuf piece = isLast ? text : text.readRetainedSlice(frameBytes);
+            if (unpingedBytes + piece.readableBytes() > Limits.UNPINGED_BYTES) {
+                queue(nextPing());
+            }
+            unpingedBytes += piece.readableBytes();
+            queue(
+                    isFirst
+                            ? new TextWebSocketFrame(isLast, 0, piece)
+                            : new ContinuationWebSocketFrame(isLast, 0, piece));
+        }
     }
 
     private void onFrame(WebSocketFrame frame, Stream served) {
@@ -357,17 +397,28 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     }
 
     private void write(WebSocketFrame frame) {
+        if (admits(frame.content())) {
+            queue(frame);
+        }
+    }
+
+    /** If not, the message is released and the socket closed. */
+    private boolean admits(ByteBuf message) {
         if (footprint.isEvicted()) {
-            frame.release();
+            message.release();
             evict();
-            return;
+            return false;
         }
         if (footprint.unsentBytes() > Limits.UNSENT_BYTES) {
-            frame.release();
+            message.release();
             close(tooSlow());
-            return;
+            return false;
         }
-        footprint.onWrite(frame.content().readableBytes());
+        footprint.onWrite(message.readableBytes());
+        return true;
+    }
+
+    private void queue(WebSocketFrame frame) {
         var _ = channel.write(frame, channel.voidPromise());
         footprint.count();
         if (!flushDue) {

@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import kestrel.platform.Tls;
 import kestrel.runtime.Pem;
@@ -106,6 +108,10 @@ final class WebClient implements AutoCloseable {
         final List<JsonNode> reports = new ArrayList<>();
 
         String cursor = "";
+        /** The most text that has come with no ping in between. */
+        final AtomicInteger mostUnpinged = new AtomicInteger();
+
+        private int unpinged;
         private volatile boolean deaf;
         private final CompletableFuture<WebSocket> connection = new CompletableFuture<>();
         private final BlockingQueue<JsonNode> messages = new LinkedBlockingQueue<>();
@@ -183,6 +189,8 @@ final class WebClient implements AutoCloseable {
         @Override
         public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
             partial.append(text);
+            unpinged += text.length();
+            mostUnpinged.accumulateAndGet(unpinged, Math::max);
             if (!deaf || !last || !partial.toString().contains("\"reply\"")) {
                 socket.request(1);
             }
@@ -190,6 +198,13 @@ final class WebClient implements AutoCloseable {
                 messages.add(Jsons.parse(partial.toString()));
                 partial.setLength(0);
             }
+            return null;
+        }
+
+        @Override
+        public @Nullable CompletionStage<?> onPing(WebSocket socket, ByteBuffer message) {
+            unpinged = 0;
+            socket.request(1);
             return null;
         }
 

@@ -272,6 +272,46 @@ class WebTradingTest {
     }
 
     @Test
+    void aGuardedStreamIsStillReadHoweverManyOfItsReadsWait() throws InterruptedException {
+        Socket stream = guardedStream();
+        post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
+        List<String> settlement = List.of("settlement-0", "settlement-1");
+        venue.cluster().processes().pause(settlement);
+        try {
+            for (int i = 0; i < 5; i++) {
+                stream.send(Collections.nCopies(500, "{'op':'fills','account':" + maker + "}")
+                        .toString());
+            }
+            stream.send(op("new", order(maker, 2, "sell", "10", "1", pair, "")));
+            while (stream.reports.isEmpty()) {
+                JsonNode message = stream.next();
+                assertHas(message, message.has("reports") ? "{}" : "{'status':503,'error':'overloaded'}");
+            }
+            assertHas(stream.reports.getFirst(), "{'event':'accepted','client_order_id':2}");
+        } finally {
+            venue.cluster().processes().resume(settlement);
+            stream.abort();
+        }
+    }
+
+    @Test
+    void aGuardedStreamHasPingsToAnswerAllThroughALongAnswer() throws InterruptedException {
+        Socket stream = guardedStream();
+        long id = 0;
+        JsonNode list;
+        do {
+            for (int i = 0; i < 1000; i++) {
+                stream.send(op("new", order(maker, ++id, "sell", "10", "0.001", pair, "")));
+            }
+            stream.awaitReport("{'client_order_id':" + id + "}");
+            stream.send("{'op':'orders','account':" + maker + "}");
+            list = stream.next("reply");
+        } while (list.required("orders").size() < 1000);
+
+        assertThat(stream.mostUnpinged).hasValueLessThanOrEqualTo(32 * 1024);
+    }
+
+    @Test
     void theControlsReachTheVenue() throws InterruptedException {
         Socket stream = web.stream("accounts=" + maker);
         post(maker, 1, "sell", "10", "1", pair, ",'valid_until':'2001-01-01T00:00:00Z'")
@@ -368,6 +408,13 @@ class WebTradingTest {
                 "{'trades':[{'price':'11','quantity':'2','taker_side':'buy'}],'best_bid':null,'best_ask':{'price':'12'}}");
         web.get("/v1/depth?pair=" + pair)
                 .is(200, "{'seq':4,'bids':[],'asks':[{'price':'12','quantity':'4','orders':2}]}");
+    }
+
+    private Socket guardedStream() throws InterruptedException {
+        Socket stream = web.stream("accounts=none");
+        stream.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':3600000}");
+        stream.next("reply");
+        return stream;
     }
 
     private WebClient.Answer post(

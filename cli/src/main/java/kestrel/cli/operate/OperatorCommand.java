@@ -22,6 +22,8 @@ import picocli.CommandLine.Spec;
 
 /** A command that works through an operator's key. */
 abstract class OperatorCommand implements Runnable {
+    private static final String NOTHING_DONE = "Nothing was done now; run it again to do it anew";
+
     @Mixin
     DirOption dir = new DirOption();
 
@@ -40,7 +42,7 @@ abstract class OperatorCommand implements Runnable {
         ClusterFolder folder = dir.open();
         Credential key = keyFile.or(folder::operator);
         pendingFile = PendingAction.fileOf(folder, key.id() + " " + arguments());
-        PendingAction earlier = PendingAction.toFinish(pendingFile);
+        PendingAction earlier = PendingAction.read(pendingFile);
         saved = earlier != null;
         try {
             Clients.run(folder, key, earlier == null ? this::run : client -> finish(client, earlier));
@@ -97,6 +99,9 @@ abstract class OperatorCommand implements Runnable {
             run(client);
             return;
         }
+        if (earlier.mayBeLiftedBeside(pendingFile)) {
+            refuseIfLifted(client, earlier.operation());
+        }
         Venue venue = decide(client, earlier);
         String action = earlier.operation().describe(venue.listing());
         // If the check fails, the next run must still be a rerun.
@@ -104,10 +109,20 @@ abstract class OperatorCommand implements Runnable {
         PendingAction.forget(pendingFile);
         if (!holds) {
             throw new CommandException("an earlier run that got no answer had done this (" + action
-                    + "), and it has been changed since. Nothing was done now; run it again to do it anew");
+                    + "), and it has been changed since. " + NOTHING_DONE);
         }
         System.out.println("done: " + action);
         goOn(client, earlier.operation());
+    }
+
+    /** No decision comes while the standby is away, and an operator must still be able to halt or freeze once more. */
+    private void refuseIfLifted(BlockingClient client, Operation earlier) {
+        Venue now = client.venue();
+        if (!new Aftermath(dir.open(), client, now).holds(earlier)) {
+            PendingAction.forget(pendingFile);
+            throw new CommandException("an earlier run of this (" + earlier.describe(now.listing())
+                    + ") got no answer, nor did a command that lifts it, and it does not hold. " + NOTHING_DONE);
+        }
     }
 
     private Venue decide(BlockingClient client, PendingAction action) {

@@ -11,10 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Bytes;
@@ -23,13 +20,9 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.PairState;
 import kestrel.protocol.UnknownFormatException;
-import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.Operation;
-import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
-import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
@@ -50,62 +43,27 @@ public record PendingAction(long id, Operation operation) {
         return folder.path().resolve("pending").resolve(Key.hash(command).substring(0, 32));
     }
 
-    /**
-     * What a command with this file must finish, or null if it acts anew. It is no rerun beside a later unfinished action on the same
-     * setting, nor is a freeze beside any such unfreeze: under its old id it would not overtake that one.
-     */
-    static @Nullable PendingAction toFinish(Path file) {
-        PendingAction earlier = read(file);
-        return earlier == null || (!lifts(earlier.operation) && earlier.isOpposedBeside(file)) ? null : earlier;
+    /** Whether this is a pair's halt or a freeze, and an action that lifts it is pending beside {@code file}. */
+    boolean mayBeLiftedBeside(Path file) {
+        return FolderDisk.readOnly(Objects.requireNonNull(file.getParent())).list("").stream()
+                .map(file::resolveSibling)
+                .filter(Files::isReadable)
+                .map(PendingAction::read)
+                .anyMatch(other -> other != null && isLiftedBy(other.operation));
     }
 
-    /** These stay reruns, so that a script which repeats one cannot lift a later halt or freeze. */
-    private static boolean lifts(Operation operation) {
-        return switch (operation) {
-            case SetFrozen set -> !set.frozen();
-            case SetHalted set -> !set.halted();
-            case SetPairState set -> set.state() == PairState.OPEN;
-            case WithReference both -> lifts(both.change());
+    private boolean isLiftedBy(Operation other) {
+        return switch (other) {
+            case SetFrozen set -> !set.frozen() && operation.equals(new SetFrozen(set.account(), true));
+            case SetPairState set ->
+                set.state() != PairState.HALTED && operation.equals(new SetPairState(set.pair(), PairState.HALTED));
+            case WithReference both -> isLiftedBy(both.change());
             default -> false;
         };
     }
 
-    private boolean isOpposedBeside(Path file) {
-        boolean freezes = operation instanceof SetFrozen set && set.frozen();
-        return FolderDisk.readOnly(Objects.requireNonNull(file.getParent())).list("").stream()
-                .map(file::resolveSibling)
-                .filter(other -> Files.isReadable(other)
-                        && (freezes
-                                || other.toFile().lastModified() > file.toFile().lastModified()))
-                .map(PendingAction::read)
-                .anyMatch(other -> other != null
-                        && !other.operation.equals(operation)
-                        && !Collections.disjoint(settings(other.operation), settings(operation)));
-    }
-
-    private record Setting(Operation.Kind kind, long subject) {}
-
-    /** What an action sets that another can set otherwise. */
-    private static List<Setting> settings(Operation operation) {
-        Operation.Kind kind = operation.kind();
-        return switch (operation) {
-            case SetFrozen set -> List.of(new Setting(kind, set.account()));
-            case SetHalted _ -> List.of(new Setting(kind, 0));
-            case SetPairState set -> List.of(new Setting(kind, set.pair()));
-            case SetFees set -> List.of(new Setting(kind, set.pair()));
-            case ChangeGuards set -> List.of(new Setting(kind, set.pair()));
-            case SetReference set -> List.of(new Setting(kind, set.pair()));
-            case WithReference both ->
-                settings(both.change()).stream()
-                        .flatMap(changed ->
-                                Stream.of(changed, new Setting(Operation.Kind.SET_REFERENCE, changed.subject)))
-                        .toList();
-            default -> List.of();
-        };
-    }
-
     /** Null if there is none. A torn file is none too, since its action was never sent. */
-    private static @Nullable PendingAction read(Path file) {
+    static @Nullable PendingAction read(Path file) {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(file);

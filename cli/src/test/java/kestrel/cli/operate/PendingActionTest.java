@@ -2,10 +2,7 @@ package kestrel.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import kestrel.protocol.PairState;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
@@ -15,32 +12,29 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PendingActionTest {
     @Test
-    void aFreezeIsNoRerunWhileAnUnfreezeOfItsAccountIsPending(@TempDir Path folder) {
+    void onlyAnUnfreezeOfItsAccountMayHaveLiftedAFreeze(@TempDir Path folder) {
         PendingAction freeze = new PendingAction(new SetFrozen(1, true));
         PendingAction unfreeze = new PendingAction(new SetFrozen(1, false));
         freeze.save(folder.resolve("freeze"));
         new PendingAction(new SetFrozen(2, false)).save(folder.resolve("other"));
-        assertThat(PendingAction.toFinish(folder.resolve("freeze"))).isEqualTo(freeze);
+        assertThat(freeze.mayBeLiftedBeside(folder.resolve("freeze"))).isFalse();
 
         unfreeze.save(folder.resolve("unfreeze"));
 
-        assertThat(PendingAction.toFinish(folder.resolve("freeze"))).isNull();
-        assertThat(PendingAction.toFinish(folder.resolve("unfreeze"))).isEqualTo(unfreeze);
+        assertThat(freeze.mayBeLiftedBeside(folder.resolve("freeze"))).isTrue();
+        assertThat(unfreeze.mayBeLiftedBeside(folder.resolve("unfreeze"))).isFalse();
     }
 
     @Test
-    void aHaltIsNoRerunAfterAnUnfinishedOpeningButAnOpeningNeverLiftsALaterHalt(@TempDir Path folder)
-            throws IOException {
+    void aPendingOpeningMayHaveLiftedAHaltAndNotTheReverse(@TempDir Path folder) {
         PendingAction halt = new PendingAction(new SetPairState(1, PairState.HALTED));
         PendingAction open = new PendingAction(new WithReference(new SetPairState(1, PairState.OPEN), 100));
         halt.save(folder.resolve("halt"));
+        assertThat(halt.mayBeLiftedBeside(folder.resolve("halt"))).isFalse();
+
         open.save(folder.resolve("open"));
 
-        Files.setLastModifiedTime(folder.resolve("halt"), FileTime.fromMillis(2000));
-        assertThat(PendingAction.toFinish(folder.resolve("halt"))).isNull();
-
-        Files.setLastModifiedTime(folder.resolve("open"), FileTime.fromMillis(1000));
-        assertThat(PendingAction.toFinish(folder.resolve("halt"))).isEqualTo(halt);
-        assertThat(PendingAction.toFinish(folder.resolve("open"))).isEqualTo(open);
+        assertThat(halt.mayBeLiftedBeside(folder.resolve("halt"))).isTrue();
+        assertThat(open.mayBeLiftedBeside(folder.resolve("open"))).isFalse();
     }
 }

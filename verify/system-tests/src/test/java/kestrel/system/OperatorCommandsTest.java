@@ -31,6 +31,7 @@ import kestrel.cluster.Credential;
 import kestrel.cluster.Layout;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.Operation;
@@ -147,6 +148,48 @@ class OperatorCommandsTest {
         succeed("deposit --batch=calm --file=" + file("account,asset,amount\n9010,USD,200\n9012,ETH,1\n"));
         send("0,9010,new,1,CALM,buy,limit,gtc,200,1,\n0,9012,new,1,CALM,sell,limit,gtc,200,1,\n");
         assertThat(fail(open)).contains("has been changed since");
+    }
+
+    @Test
+    void unansweredCommandsThatAreRepeatedInTheirOrderActOnce() throws Exception {
+        succeed("pair add TWICE --base=ETH --quote=USD --tick-size=1 --lot-size=1");
+        int pair = pair("TWICE").id();
+        for (PairState first : List.of(PairState.POST_ONLY, PairState.HALTED)) {
+            String earlier = "pair state TWICE " + (first == PairState.HALTED ? "halted" : "post-only");
+            String later = "pair state TWICE cancel-only";
+            leaveUnanswered(earlier, new SetPairState(pair, first));
+            leaveUnanswered(later, new SetPairState(pair, PairState.CANCEL_ONLY));
+
+            assertThat(fail(earlier)).contains("Nothing was done now");
+            assertThat(succeed(later)).startsWith("done");
+            assertThat(pair("TWICE").state()).isEqualTo(PairState.CANCEL_ONLY);
+        }
+
+        leaveUnanswered("account freeze 9005", new SetFrozen(9005, true));
+        leaveUnanswered("account unfreeze 9005", new SetFrozen(9005, false));
+        assertThat(fail("account freeze 9005")).contains("Nothing was done now");
+        assertThat(succeed("account unfreeze 9005")).startsWith("done");
+    }
+
+    @Test
+    void aPairCanBeHaltedAgainWhileItsOpeningIsUnanswered() throws Exception {
+        succeed("pair add AGAIN --base=ETH --quote=USD --tick-size=1 --lot-size=1");
+        int pair = pair("AGAIN").id();
+        leaveUnanswered("pair state AGAIN halted", new SetPairState(pair, PairState.HALTED));
+        leaveUnanswered("pair state AGAIN open", new SetPairState(pair, PairState.OPEN));
+
+        assertThat(fail("pair state AGAIN halted")).contains("run it again to do it anew");
+        succeed("pair state AGAIN halted");
+
+        assertThat(fail("pair state AGAIN open")).contains("has been changed since");
+        assertThat(pair("AGAIN").state()).isEqualTo(PairState.HALTED);
+    }
+
+    private Pair pair(String name) {
+        return Clients.with(
+                folder,
+                folder.operator(),
+                client -> Arguments.pair(client.venue().listing(), name));
     }
 
     @Test

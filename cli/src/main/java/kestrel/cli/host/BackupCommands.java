@@ -171,7 +171,7 @@ public final class BackupCommands {
                     Progress.say(
                             new Predecessors(restored).note(FolderEdits.saved(from), archives, restore.replaced())
                                     ? "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"
-                                    : "no archive of the old cluster can be written to from here, so this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice");
+                                    : "no archive that the old cluster watches can be written to from here, so this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice");
                 }
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");

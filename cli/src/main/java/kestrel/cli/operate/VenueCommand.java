@@ -57,8 +57,12 @@ public final class VenueCommand {
             ClusterFolder folder = dir.open();
             Key key = venue.key(keyFile.or(folder::operator).id());
             // The notice is for good, so none is posted for an action that funds would not take.
-            if (end.noticePosted() && venue.owesFence() && key != null && end.isAllowed(key)) {
-                new Predecessors(folder).end();
+            if (venue.owesFence() && key != null && end.isAllowed(key)) {
+                if (withoutNotice) {
+                    new Predecessors(folder).sign();
+                } else {
+                    new Predecessors(folder).end();
+                }
             }
             operate(client, end);
         }

@@ -17,17 +17,23 @@ import kestrel.runtime.FolderDisk;
  * name of an empty file. Calls block, and throw {@link UncheckedIOException} while the archive cannot be reached.
  */
 public final class ArchiveOwner {
-    private static final String FOLDER = "owner";
+    static final String FOLDER = "owner";
     private static final String PREFIX = "site-";
 
     private final ClusterFolder cluster;
     private final Disk archive;
     private final String name;
+    private final Runnable onClaimed;
 
     /** A bucket cannot turn into another, as a mount point can. */
     private volatile boolean isSettled;
 
     ArchiveOwner(ClusterFolder cluster, Disk archive) {
+        this(cluster, archive, () -> {});
+    }
+
+    ArchiveOwner(ClusterFolder cluster, Disk archive, Runnable onClaimed) {
+        this.onClaimed = onClaimed;
         this.cluster = cluster;
         this.archive = archive;
         // The number alone would not do, since a standby that is made again has the same.
@@ -65,6 +71,7 @@ public final class ArchiveOwner {
             archive.syncFolder(FOLDER);
             require();
         }
+        onClaimed.run();
         isSettled = !archive.canChangeFiles();
     }
 

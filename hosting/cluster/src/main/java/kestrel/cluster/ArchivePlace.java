@@ -13,6 +13,7 @@ import kestrel.bucket.BucketSpec;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.ArchiveVisits;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
@@ -105,8 +106,22 @@ public final class ArchivePlace {
 
     /** For the site's own processes and backups. Its calls fail while the archive is another site's. */
     public Disk openAsOwner() {
+        return openAsOwner(own(), () -> {});
+    }
+
+    /** The same for a process. A funds member also marks it as the one in which it looks for notices. */
+    Disk openFor(Role role) {
+        if (role != Role.FUNDS) {
+            return openAsOwner();
+        }
         Disk own = own();
-        return new InheritanceFile(cluster).over(new OwnedDisk(own, new ArchiveOwner(cluster, own)));
+        WatchedArchive watched =
+                own instanceof BucketDisk bucket ? WatchedArchive.in(bucket) : WatchedArchive.in(folder);
+        return openAsOwner(own, () -> watched.markAsWatchedBy(cluster.file()));
+    }
+
+    private Disk openAsOwner(Disk own, Runnable onClaimed) {
+        return new InheritanceFile(cluster).over(new OwnedDisk(own, new ArchiveOwner(cluster, own, onClaimed)));
     }
 
     /** Says so if the archive is a folder that can be read, and is another site's. */
@@ -149,6 +164,7 @@ public final class ArchivePlace {
 
     /** Makes a bucket the archive of processes that start later. */
     void use(BucketSpec spec) {
+        WatchedArchive.in(folder).markAsLeft();
         try {
             String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
             DurableFiles.replace(file, toml(spec) + restored, DurableFiles.PRIVATE);

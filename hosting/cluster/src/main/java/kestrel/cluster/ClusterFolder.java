@@ -149,13 +149,20 @@ public final class ClusterFolder {
 
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
-        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).openAsOwner());
+        return newNode(
+                name,
+                platform,
+                FolderDisk.ofCopies(dataDir(name)),
+                new ArchivePlace(this).openFor(member(name).role()));
     }
 
     /** The same, on a machine that may be made sick. */
     public Node newAilingNode(String name, Ailing machine) {
         return newNode(
-                name, machine, machine.disk(FolderDisk.ofCopies(dataDir(name))), new ArchivePlace(this).openAsOwner());
+                name,
+                machine,
+                machine.disk(FolderDisk.ofCopies(dataDir(name))),
+                new ArchivePlace(this).openFor(member(name).role()));
     }
 
     /** The same, with another folder as the archive. */

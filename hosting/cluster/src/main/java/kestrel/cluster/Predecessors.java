@@ -6,20 +6,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
 import kestrel.pipeline.spec.ConfigurationException;
-import kestrel.platform.Disk;
 import kestrel.protocol.History;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
-import kestrel.replication.site.PairNotes;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldArchives;
 import kestrel.runtime.FolderDisk;
@@ -33,9 +31,10 @@ public final class Predecessors implements OldArchives {
     private static final String STORAGE = ".folder";
     private static final String UP_TO = "restored-up-to";
     private static final String OWN = "own" + STORAGE;
-    private static final String NO_ARCHIVE = "no archive of it is known";
-    private static final String NEEDS_NO_LEASE =
-            "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
+    private static final String FOLLOWED = "followed" + STORAGE;
+    private static final String UNNAMED =
+            "it was itself restored and never opened, and its backup does not name the cluster before it";
+    private static final long SIGNING_PATIENCE_SECONDS = 10;
 
     private final ClusterFolder cluster;
     private final Path notes;
@@ -47,7 +46,7 @@ public final class Predecessors implements OldArchives {
     }
 
     /**
-     * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether there is any.
+     * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether the old cluster watches one.
      *
      * @param named folders, or files that name a bucket
      * @param last the venue with which the restored log ended
@@ -59,13 +58,12 @@ public final class Predecessors implements OldArchives {
         List<Path> places = new ArrayList<>(named);
         ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
         places.add(new ArchivePlace(backup).file());
-        // Otherwise the archive of a cluster that the backup's venue once replaced would pass for its own.
-        boolean lacksOwn = backup.file().history() != History.UNKNOWN
-                && places.stream()
-                        .noneMatch(place -> canPostIn(
-                                HistoryFolders.storageOf(place.toAbsolutePath().normalize())));
+        boolean isOfStandby = backup.file().site() > last.sites().live();
         Set<Path> owed = new HashSet<>();
         for (Path note : earlier.archiveNotes()) {
+            if (note.endsWith(FOLLOWED) && !isOfStandby) {
+                continue;
+            }
             Path place = isBucket(note) ? note : storageIn(note);
             places.add(place);
             if (inherits && !note.endsWith(OWN)) {
@@ -94,11 +92,12 @@ public final class Predecessors implements OldArchives {
                 OldWitness.note(cluster, pair.get());
             }
             RestoredUpTo upTo = inherits
-                    ? earlier.upTo()
-                    : new RestoredUpTo(last.listing().history(), last.version(), doubt(backup, last));
-            if (lacksOwn) {
-                upTo = new RestoredUpTo(upTo.history(), upTo.venueVersion(), NO_ARCHIVE);
-            }
+                    ? earlier.inheritedBy(last)
+                    : new RestoredUpTo(
+                            last.listing().history(),
+                            last.version(),
+                            Watcher.thatLogged(last, backup.file()),
+                            doubt(backup, last));
             DurableFiles.write(notes.resolve(UP_TO), upTo.toml(), DurableFiles.PRIVATE);
             // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
             // missing.
@@ -107,7 +106,21 @@ public final class Predecessors implements OldArchives {
             throw CommandException.cannot("write to", notes, e);
         }
         DurableFiles.syncTree(notes);
-        return !places.isEmpty() && !lacksOwn;
+        try {
+            Watcher old = upTo().cluster();
+            return archives().stream()
+                    .anyMatch(archive -> archive.isWatchedBy(cluster.file().id(), old));
+        } catch (UncheckedIOException | CommandException _) {
+            return false;
+        }
+    }
+
+    /** For a new standby. Its backups then name the live site's archive, which a venue that is restored from one must reach. */
+    void noteFollowed(ClusterFolder live) throws IOException {
+        DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
+        DurableFiles.write(
+                notes.resolve(FOLLOWED), HistoryFolders.storageOf(live.archiveDir()) + "\n", DurableFiles.PRIVATE);
+        DurableFiles.syncTree(notes);
     }
 
     @Override
@@ -116,11 +129,7 @@ public final class Predecessors implements OldArchives {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
         try {
-            List<Disk> archives = new ArrayList<>();
-            for (Path note : archiveNotes()) {
-                archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));
-            }
-            return post(archives);
+            return new Succession(cluster, upTo(), archives()).post();
         } catch (UncheckedIOException | CommandException | ConfigurationException e) {
             return Posting.failed(String.valueOf(e.getMessage()));
         }
@@ -141,6 +150,22 @@ public final class Predecessors implements OldArchives {
         }
     }
 
+    /** For a venue that opens on the operator's word: lets a later restore learn of it, as far as the old archives answer. */
+    public void sign() {
+        CompletableFuture.allOf(archiveNotes().stream()
+                        .map(note -> CompletableFuture.runAsync(
+                                () -> new Succession(cluster, upTo(), archivesOf(note)).sign(),
+                                Thread.ofPlatform().daemon()::start))
+                        .toArray(CompletableFuture<?>[]::new))
+                .orTimeout(SIGNING_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    Progress.say(
+                            "an old archive is out of reach, so another restore from it would not learn of this venue");
+                    return null;
+                })
+                .join();
+    }
+
     List<Path> notes() {
         return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
     }
@@ -156,36 +181,23 @@ public final class Predecessors implements OldArchives {
         }
     }
 
-    private Posting post(List<Disk> archives) {
-        RestoredUpTo upTo = upTo();
-        List<PairNotes.Note> standbys = archives.stream()
-                .flatMap(archive -> PairNotes.in(archive, cluster.file().id()).stream())
-                .toList();
-        Set<Sites> pairs = new LinkedHashSet<>();
-        OldWitness.notedIn(cluster).ifPresent(pairs::add);
-        standbys.stream().filter(upTo::isBefore).forEach(later -> pairs.add(later.sites()));
-
-        String doubt = archives.isEmpty() ? NO_ARCHIVE : upTo.doubt();
-        long leaseNanos = 0;
-        for (Sites pair : pairs) {
-            // Only the live site's archive has a note of the pair.
-            if (!OldWitness.tell(cluster, pair)
-                    && standbys.stream().noneMatch(noted -> noted.sites().pairing() == pair.pairing())) {
-                doubt = NEEDS_NO_LEASE;
-            }
-            leaseNanos = Math.max(leaseNanos, pair.leaseEndsWithinNanos());
+    /** For a backup whose log ends in a venue that never opened. */
+    private RestoredUpTo inheritedBy(Venue last) {
+        RestoredUpTo own = upTo();
+        if (cluster.file().history() == last.listing().history()) {
+            return own;
         }
-        archives.forEach(archive -> new EndNotices(archive)
-                .post(cluster.file().history(), UUID.randomUUID().toString()));
-        // A standby that cannot read the witness grants leases until it has seen its own notice.
-        return doubt.isEmpty() ? new Posting(Fence.STOPS_WITHIN_NANOS + leaseNanos, "") : Posting.failed(doubt);
+        String doubt = cluster.file().site() == 0 ? own.doubt() : UNNAMED;
+        return new RestoredUpTo(own.history(), own.venueVersion(), Watcher.of(cluster.file()), doubt);
     }
 
     private static String doubt(ClusterFolder backup, Venue last) {
         if (last.owesFence()) {
-            return "it was itself restored and never opened, and its backup does not name the cluster before it";
+            return UNNAMED;
         }
-        return backup.file().site() > last.sites().live() && !last.sites().hasStandby() ? NEEDS_NO_LEASE : "";
+        return backup.file().site() > last.sites().live() && !last.sites().hasStandby()
+                ? Succession.NEEDS_NO_LEASE
+                : "";
     }
 
     /** For a backup. A log that went on into a later history owes the notice to the backup's own cluster too. */
@@ -230,13 +242,22 @@ public final class Predecessors implements OldArchives {
         }
     }
 
-    private List<Disk> archivesIn(Path note) {
+    private List<WatchedArchive> archives() {
+        return archiveNotes().stream()
+                .flatMap(note -> archivesOf(note).stream())
+                .toList();
+    }
+
+    private List<WatchedArchive> archivesOf(Path note) {
+        if (isBucket(note)) {
+            return List.of(WatchedArchive.in(bucket(note)));
+        }
         Path storage = storageIn(note);
         List<Path> archives = HistoryFolders.before(storage, cluster.file().history());
         if (archives.isEmpty() && !note.endsWith(OWN)) {
             throw new CommandException("the old archive is not in " + storage + " on this host");
         }
-        return archives.stream().<Disk>map(FolderDisk::new).toList();
+        return archives.stream().map(WatchedArchive::in).toList();
     }
 
     private boolean canPostIn(Path place) {
@@ -252,7 +273,7 @@ public final class Predecessors implements OldArchives {
         }
     }
 
-    private Disk bucket(Path file) {
+    private BucketDisk bucket(Path file) {
         return new BucketDisk(
                 TomlFile.read(file, ArchivePlace::read),
                 new FolderDisk(cluster.archiveDir().resolve(ArchivePlace.STAGING)));

@@ -92,6 +92,7 @@ public final class StandbyFolder {
             try {
                 FolderEdits.inherit(live, standby);
                 witness.install(standby);
+                new Predecessors(standby).noteFollowed(live);
                 List<ProcessSpec> funds = liveProcesses.stream()
                         .filter(process -> process.role() == Role.FUNDS)
                         .toList();

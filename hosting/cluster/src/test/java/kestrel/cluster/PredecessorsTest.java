@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.Stream;
+import kestrel.bucket.BucketSpec;
 import kestrel.log.EndNotices;
+import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Asset;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
@@ -41,7 +46,7 @@ class PredecessorsTest {
     PredecessorsTest(@TempDir Path files) throws IOException {
         this.files = files;
         first = ClusterFolder.create(files.resolve("first"), new ClusterPlan(Layout.SMALL), LISTING);
-        Files.createDirectories(first.archiveDir().resolve("funds-0"));
+        run(first, Role.FUNDS);
         witness = Files.createDirectories(files.resolve("witness/sites-0000000000000007"));
         Files.createFile(witness.resolve("witness.txt"));
         attached = ALONE.withSites(Sites.FIRST
@@ -123,6 +128,133 @@ class PredecessorsTest {
         assertThat(post(restore(first, attached, false)).failure()).contains("needs no lease");
     }
 
+    @Test
+    void ofTwoVenuesFromOneBackupTheLaterEndsTheEarlier() throws IOException {
+        ClusterFolder earlier = open(restore(first, ALONE, false));
+
+        ClusterFolder later = open(restore(first, ALONE, false));
+
+        assertThat(noticeFor(earlier)).hasValue(later.file().history());
+    }
+
+    @Test
+    void aVenueThatOpenedOnTheOperatorsWordIsEndedToo() throws IOException {
+        ClusterFolder vouched = restore(first, ALONE, false);
+        run(vouched, Role.FUNDS);
+        new Predecessors(vouched).sign();
+        assertThat(noticeFor(first)).isEmpty();
+
+        ClusterFolder later = open(restore(first, ALONE, false));
+
+        assertThat(noticeFor(vouched)).hasValue(later.file().history());
+    }
+
+    @Test
+    void anEarlierVenueFromTheSameBackupThatIsOutOfReachNeedsTheOperatorsWord() throws IOException {
+        ClusterFolder.deleteTree(open(restore(first, ALONE, false)).path());
+
+        assertThat(post(restore(first, ALONE, false)).failure()).contains("also restored as history 1");
+    }
+
+    @Test
+    void aVenueDoesNotOpenBesideOneThatWasRestoredAfterIt() throws IOException {
+        ClusterFolder earlier = restore(first, ALONE, false);
+        ClusterFolder later = open(restore(first, ALONE, false));
+
+        assertThat(post(earlier).failure()).contains("also restored as history 2");
+        assertThat(noticeFor(later)).isEmpty();
+    }
+
+    @Test
+    void aRestoreOfTheFirstBackupEndsTheHeirsOfItsHeirs() throws IOException {
+        ClusterFolder third = open(restore(open(restore(first, ALONE, false)), ALONE, true));
+
+        ClusterFolder fourth = open(restore(first, ALONE, false));
+
+        assertThat(noticeFor(third)).hasValue(fourth.file().history());
+    }
+
+    @Test
+    void aCopyOfTheArchiveDoesNotPassForIt() throws Exception {
+        Path copy = files.resolve("copy");
+        // Marks are told apart by the second in which they were made.
+        Thread.sleep(1_100);
+        DurableFiles.createEmpty(copy, "rwxr-xr-x");
+        try (Stream<Path> tree = Files.walk(first.archiveDir())) {
+            for (Path file : tree.skip(1).toList()) {
+                Files.copy(file, copy.resolve(first.archiveDir().relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        Path remounted = Files.move(first.archiveDir(), files.resolve("remounted"));
+
+        assertThat(post(restore(first, ALONE, false, copy)).failure()).contains("no archive of it is known");
+        assertThat(post(restore(first, ALONE, false, remounted)).failure()).isEmpty();
+    }
+
+    @Test
+    void theArchiveOfAHostWithNoFundsMemberDoesNotPass() throws IOException {
+        ClusterFolder.deleteTree(first.archiveDir());
+        run(first, Role.SETTLEMENT);
+
+        assertThat(post(restore(first, ALONE, true)).failure()).contains("no archive of it is known");
+    }
+
+    @Test
+    void aFolderThatWasLeftForABucketDoesNotPass() throws IOException {
+        ClusterFolder restored = restore(first, ALONE, true);
+
+        new ArchivePlace(first).use(new BucketSpec("http://127.0.0.1:1", "here", "bucket", "venue", "id", "key"));
+
+        assertThat(post(restored).failure()).contains("no archive of it is known");
+    }
+
+    @Test
+    void aNamedArchiveOfAnEarlierHistoryDoesNotPass() throws IOException {
+        ClusterFolder opened = restore(first, ALONE, false);
+        ClusterFolder.deleteTree(opened.archiveDir());
+
+        assertThat(post(restore(opened, ALONE, false, first.archiveDir())).failure())
+                .contains("no archive of it is known");
+    }
+
+    @Test
+    void theArchiveOfAStandbyThatStandsWhereTheOldClusterDidDoesNotPass() throws IOException {
+        ClusterFolder.deleteTree(first.archiveDir());
+        run(new ClusterFolder(first.path(), first.file().ofStandby(2, first.members())), Role.FUNDS);
+
+        assertThat(post(restore(first, ALONE, false)).failure()).contains("no archive of it is known");
+    }
+
+    /** A detach by force may never have reached the witness, and the live site then needs no lease. */
+    @Test
+    void aStandbysBackupNeedsTheLiveSitesArchive() throws IOException {
+        WitnessPlace place = new WitnessPlace(attached.sites().witness(), null);
+        ClusterFolder standby = new StandbyFolder(first, first.members(), 1, files.resolve("standby"), null)
+                .write(first.members(), 7, place, _ -> {});
+        run(standby, Role.FUNDS);
+        ClusterFolder restored = open(restore(standby, attached, true));
+        assertThat(noticeFor(first)).hasValue(restored.file().history());
+
+        ClusterFolder.deleteTree(first.archiveDir());
+
+        assertThat(post(restore(standby, attached, true)).failure()).contains("no archive of it is known");
+    }
+
+    private static void run(ClusterFolder cluster, Role role) {
+        new ArchivePlace(cluster).openFor(role).create("funds-0/stored").close();
+    }
+
+    private static ClusterFolder open(ClusterFolder restored) {
+        run(restored, Role.FUNDS);
+        assertThat(post(restored).failure()).isEmpty();
+        return restored;
+    }
+
+    private static OptionalLong noticeFor(ClusterFolder cluster) {
+        return new EndNotices(new ArchivePlace(cluster).open())
+                .after(cluster.file().history());
+    }
+
     private void settle(String verdict) throws IOException {
         Files.writeString(
                 witness.resolve("%020d.verdict".formatted(attached.sites().attachment())), verdict);
@@ -138,7 +270,7 @@ class PredecessorsTest {
         return restore(unopened, ALONE.withListing(listing).owingFence(true), inArchive);
     }
 
-    private ClusterFolder restore(ClusterFolder old, Venue last, boolean inArchive) throws IOException {
+    private ClusterFolder restore(ClusterFolder old, Venue last, boolean inArchive, Path... named) throws IOException {
         Path backup =
                 Files.createDirectories((inArchive ? old.archiveDir() : files).resolve("backups/" + UUID.randomUUID()));
         if (inArchive) {
@@ -151,7 +283,7 @@ class PredecessorsTest {
         ClusterFolder restored = FolderEdits.restore(
                 saved, saved.members(), files.resolve("restored-" + histories), folder -> folder.setHistory(histories));
         Files.createDirectories(restored.archiveDir());
-        var _ = new Predecessors(restored).note(saved, List.of(), last);
+        var _ = new Predecessors(restored).note(saved, List.of(named), last);
         return restored;
     }
 }

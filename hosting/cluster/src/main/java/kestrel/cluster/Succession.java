@@ -1,0 +1,100 @@
+package kestrel.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import kestrel.log.EndNotices;
+import kestrel.protocol.Sites;
+import kestrel.replication.site.PairNotes;
+import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives.Posting;
+
+/**
+ * One try of a restored venue to end all that could pay beside it: the old cluster, every other venue that was restored in its place,
+ * and the standbys of both. It blocks, and throws if an archive or a witness cannot be reached.
+ */
+final class Succession {
+    static final String NO_ARCHIVE = "no archive of it is known that its funds members watch, as they would not a copy";
+    static final String NEEDS_NO_LEASE =
+            "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
+
+    private final ClusterFolder restored;
+    private final long clusterId;
+    private final long history;
+    private final RestoredUpTo upTo;
+    private final List<WatchedArchive> archives;
+
+    Succession(ClusterFolder restored, RestoredUpTo upTo, List<WatchedArchive> noted) {
+        this.restored = restored;
+        this.upTo = upTo;
+        clusterId = restored.file().id();
+        history = restored.file().history();
+        archives = new ArrayList<>(noted);
+    }
+
+    Posting post() {
+        NavigableSet<Long> rivals = sign();
+        // A notice ends only earlier histories.
+        if (rivals.higher(history) != null) {
+            return Posting.failed(mayRun(rivals.last()));
+        }
+        String doubt = !upTo.doubt().isEmpty() || isWatchedBy(upTo.cluster()) ? upTo.doubt() : NO_ARCHIVE;
+        for (long rival : rivals.tailSet(upTo.history(), false)) {
+            doubt = doubt.isEmpty() && !isWatchedBy(Watcher.restoredAs(rival)) ? mayRun(rival) : doubt;
+        }
+
+        List<PairNotes.Note> standbys = archives.stream()
+                .flatMap(archive -> PairNotes.in(archive.disk, clusterId).stream())
+                .toList();
+        Set<Sites> pairs = new LinkedHashSet<>();
+        OldWitness.notedIn(restored).ifPresent(pairs::add);
+        standbys.stream().filter(upTo::isBefore).forEach(later -> pairs.add(later.sites()));
+        long leaseNanos = 0;
+        for (Sites pair : pairs) {
+            // Only the live site's archive has a note of the pair.
+            if (!OldWitness.tell(restored, pair)
+                    && standbys.stream().noneMatch(noted -> noted.sites().pairing() == pair.pairing())) {
+                doubt = NEEDS_NO_LEASE;
+            }
+            leaseNanos = Math.max(leaseNanos, pair.leaseEndsWithinNanos());
+        }
+        archives.forEach(archive ->
+                new EndNotices(archive.disk).post(history, UUID.randomUUID().toString()));
+        // A standby that cannot read the witness grants leases until it has seen its own notice.
+        return doubt.isEmpty() ? new Posting(Fence.STOPS_WITHIN_NANOS + leaseNanos, "") : Posting.failed(doubt);
+    }
+
+    /** Signs as an heir in each archive, and returns the other heirs' histories. Their archives join the list, if they are in reach. */
+    NavigableSet<Long> sign() {
+        NavigableSet<Long> rivals = new TreeSet<>();
+        Set<Path> seen = new HashSet<>();
+        for (int i = 0; i < archives.size(); i++) {
+            HeirRoll heirs = new HeirRoll(archives.get(i).disk, clusterId);
+            heirs.sign(restored);
+            for (HeirRoll.Heir heir : heirs.read()) {
+                rivals.add(heir.history());
+                heir.archive()
+                        .filter(folder -> heir.history() < history && seen.add(folder) && Files.isDirectory(folder))
+                        .ifPresent(folder -> archives.add(WatchedArchive.in(folder)));
+            }
+        }
+        rivals.remove(history);
+        return rivals;
+    }
+
+    private boolean isWatchedBy(Watcher cluster) {
+        return archives.stream().anyMatch(archive -> archive.isWatchedBy(clusterId, cluster));
+    }
+
+    private static String mayRun(long rival) {
+        return "it was also restored as history " + rival
+                + ", which may have opened, and which no notice from here reaches";
+    }
+}

@@ -73,6 +73,8 @@ final class InFlight {
     private Map<Scope, Long> lastOrders = new HashMap<>();
 
     private final Map<Guard, Limit> limits = new HashMap<>();
+    /** Of the limits whose latest protect was rejected. */
+    private final Map<Guard, Reason> rejections = new HashMap<>();
 
     private int massCancelsInFlight;
     private long lastSerial;
@@ -101,6 +103,28 @@ final class InFlight {
         return null;
     }
 
+    /** Why a limit that is meant to guard the levels of this request will not be in force, or null. */
+    @Nullable
+    Reason sharedRejection(Request request) {
+        if (rejections.isEmpty() || !request.placesLevels()) {
+            return null;
+        }
+        Reason ofPair = rejections.get(new Guard(request.account, protection(request.pair, false)));
+        return ofPair != null ? ofPair : rejections.get(new Guard(request.account, protection(request.pair, true)));
+    }
+
+    void onRejected(Entry entry, Reason reason) {
+        if (entry.request.action == Action.PROTECT && !entry.superseded && !limitOf(entry).isInForce) {
+            onRejectedUnsent(entry.request, reason);
+        }
+    }
+
+    void onRejectedUnsent(Request request, Reason reason) {
+        if (request.action == Action.PROTECT && reason != Reason.UNKNOWN_PAIR) {
+            rejections.put(guardOf(request), reason);
+        }
+    }
+
     void onAccepted(Entry entry) {
         entry.accepted = true;
         if (entry.request.action == Action.PROTECT) {
@@ -110,7 +134,11 @@ final class InFlight {
     }
 
     private Limit limitOf(Entry protect) {
-        return Objects.requireNonNull(limits.get(new Guard(protect.request.account, subject(protect.request))));
+        return Objects.requireNonNull(limits.get(guardOf(protect.request)));
+    }
+
+    private Guard guardOf(Request protect) {
+        return new Guard(protect.account, subject(protect));
     }
 
     /** Whether a retry would come after something that was meant to act on it, or would act on a later order. */
@@ -158,8 +186,8 @@ final class InFlight {
             return;
         }
         if (request.action == Action.PROTECT) {
-            limits.merge(
-                    new Guard(request.account, subject(request)),
+            rejections.remove(guardOf(request));
+            limits.merge(guardOf(request),
                     new Limit(entry),
                     (last, next) -> last.amount == next.amount && last.windowMillis == next.windowMillis ? last : next);
         }

@@ -1,5 +1,6 @@
 package kestrel.cli.send;
 
+import kestrel.protocol.Request;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -62,16 +63,16 @@ final class ReportFile implements AutoCloseable {
     }
 
     /** For a row that was rejected before it could be sent. */
-    void writeDenial(long timeMicros, OrderRow row, Reason reason) {
+    void writeDenial(long timeMicros, Request request, Reason reason, String unknownPair) {
         Event event = reason.retryable() ? Event.REFUSED : Event.REJECTED;
-        rejection.start(event, row.request.account, row.request.clientOrderId, row.request.pair);
+        rejection.start(event, request.account, request.clientOrderId, request.pair);
         rejection.reason = reason;
-        rejection.side = row.request.action == Action.NEW ? row.request.side : null;
+        rejection.side = request.action == Action.NEW ? request.side : null;
         if (reason == Reason.UNKNOWN_PAIR) {
-            withRoom().addUnlisted(timeMicros, rejection, row.unknownPair);
+            withRoom().addUnlisted(timeMicros, rejection, unknownPair);
         } else {
-            rejection.price = row.request.price;
-            rejection.quantity = row.request.quantity;
+            rejection.price = request.price;
+            rejection.quantity = request.quantity;
             write(timeMicros, rejection);
         }
     }

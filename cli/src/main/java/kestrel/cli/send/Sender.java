@@ -157,9 +157,11 @@ final class Sender implements Agent {
             if (!timers.prepare(row, clientOf(row.request))) {
                 return IDLE;
             }
-            if (row.rejection != null) {
+            Reason rejection = row.rejection != null ? row.rejection : inFlight.sharedRejection(row.request);
+            if (rejection != null) {
                 summary.rejected();
-                writeUnsent(row.rejection, nowNanos);
+                inFlight.onRejectedUnsent(row.request, rejection);
+                writeUnsent(row.request, rejection, nowNanos);
             } else if (!offerRow(intendedNanos, nowNanos)) {
                 return IDLE;
             }
@@ -185,7 +187,7 @@ final class Sender implements Agent {
         }
         inFlight.add(request, intendedNanos);
         if (refusal != null) {
-            writeUnsent(refusal, nowNanos);
+            writeUnsent(request, refusal, nowNanos);
             onRefused(inFlight.get(tag), refusal, nowNanos);
         }
         if (takesPairSeq(request)) {
@@ -199,10 +201,10 @@ final class Sender implements Agent {
         return request.action != Action.MASS_CANCEL;
     }
 
-    private void writeUnsent(Reason reason, long nowNanos) {
+    private void writeUnsent(Request request, Reason reason, long nowNanos) {
         if (reports != null) {
             eventMicros = Math.max(eventMicros, clock.micros(nowNanos));
-            reports.writeDenial(eventMicros, row, reason);
+            reports.writeDenial(eventMicros, request, reason, row.unknownPair);
         }
     }
 
@@ -212,7 +214,12 @@ final class Sender implements Agent {
             if (entry == null || entry.retryNanos > nowNanos) {
                 return entry == null ? IDLE : entry.retryNanos;
             }
+            Reason rejection = inFlight.sharedRejection(entry.request);
             if (inFlight.isSuperseded(entry)) {
+                drop(entry, nowNanos);
+            } else if (rejection != null) {
+                summary.rejected();
+                writeUnsent(entry.request, rejection, nowNanos);
                 drop(entry, nowNanos);
             } else if (inFlight.awaitedProtect(entry.request) != null) {
                 retries.remove().retryNanos = nowNanos + FIRST_RETRY_NANOS;
@@ -268,6 +275,11 @@ final class Sender implements Agent {
             case REFUSED -> onRefused(entry, Objects.requireNonNull(report.reason), nowNanos);
             case REJECTED -> {
                 summary.rejected();
+                // A repeat has its first copy's answer.
+                Reason reason = report.fate != null ? report.fate.reason() : report.reason;
+                if (reason != null) {
+                    inFlight.onRejected(entry, reason);
+                }
                 drop(entry, nowNanos);
             }
             default -> {

@@ -38,7 +38,7 @@ class ReportFileTest {
                 if (id % 1001 == 0) {
                     unlisted.request.limit(7, id, 0, Side.SELL, TimeInForce.GTC, 5, 5);
                     unlisted.unknownPair = "X" + id;
-                    reports.writeDenial(id, unlisted, Reason.UNKNOWN_PAIR);
+                    reports.writeDenial(id, unlisted.request, Reason.UNKNOWN_PAIR, unlisted.unknownPair);
                 } else {
                     reports.write(id, done(id));
                 }

@@ -220,6 +220,20 @@ class EndToEndTest {
         succeed("audit");
     }
 
+    @Test
+    void aQuoteSharesTheRejectionOfItsProtect() throws IOException {
+        upAndFund();
+
+        assertThat(sendUnder(OrderFile.COLUMNS + ",bids,asks,window_ms\n", """
+        0,1,protect,1,X-USD,,,,,2.5,,,,60000
+        0,1,quote,2,X-USD,,,,,,,,11:2,
+        0,1,protect,3,X-USD,,,,,3,,,,60001
+        0,1,quote,4,X-USD,,,,,,,,11:2,
+        """))
+                .contains("1,2,rejected,off_lot,X-USD,,,,,,,,,,,,", "1,4,rejected,bad_time,X-USD,,,,,,,,,,,,");
+        assertThat(succeed("orders")).hasLineCount(1);
+    }
+
     private Path upAndFund(String... options) throws IOException {
         Path pairs = file("pair,base,quote,tick_size,lot_size,taker_fee_bps\nX-USD,X,USD,0.5,1,100\n");
         succeed("up", with(options, "--pairs=" + pairs, "--shards=3", "--set=funds_segment_bytes=1048576"));

@@ -180,10 +180,7 @@ public final class Request {
 
     /** Whether it only asks for the answer to an earlier sending. See {@link #resent}. */
     public boolean isRetry() {
-        return resent
-                && options.once()
-                && action != Action.CANCEL
-                && (action != Action.QUOTE || options.fields().hasBytes(OrderField.LADDER));
+        return resent && options.once() && action != Action.CANCEL;
     }
 
     /** Whether a FIX session has sent this order or replace again, to be decided in its turn if it has not been. */

@@ -268,7 +268,7 @@ final class Desk {
         } else if (reason == Rejection.AUCTION) {
             phases.rejectedForAuction(request);
         } else if (request.action.isOfLadder()) {
-            if (listed && request.action == Action.QUOTE) {
+            if (listed && request.action == Action.QUOTE && !(reason == Rejection.NOT_RECEIVED && request.once)) {
                 rules.quotes.judgeRejection(request, reason);
             }
         } else if (request.action == Action.CANCEL) {

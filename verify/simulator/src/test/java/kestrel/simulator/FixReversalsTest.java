@@ -1,5 +1,8 @@
 package kestrel.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.PairState;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import kestrel.protocol.Request;
@@ -13,6 +16,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A trade cancel has the state of the order that traded, and never that of another with the same id, pair and side. */
 class FixReversalsTest extends FixScene {
     private static final String FILLED_ONE = "150=H|39=2|38=1|44=10|14=1|151=0|6=10|58=reversed";
+
+    @Test
+    void theTradeCancelOfAnUncrossSaysSoAsItsFillDid() {
+        ask(client -> client.operate(new SetPairState(0, PairState.AUCTION)));
+        ann.send(buy("bid", 1, 1, 10)).sync();
+        fromDesk(new Request().limit(BOB, 1, 0, Side.SELL, TimeInForce.GTC, 10, 1));
+        ask(client -> client.operate(new SetPairState(0, PairState.OPEN)));
+        run(100);
+        assertThat(ann.sync()).anyMatch(message -> ScriptedFirm.has(message, "150=F|625=auction"));
+
+        reverse(1);
+
+        ann.expectOnly("150=H|625=auction");
+    }
 
     @Test
     void aLaterOrderThatIsOpenIsNotTakenForTheTrades() {

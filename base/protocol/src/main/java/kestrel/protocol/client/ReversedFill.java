@@ -17,10 +17,11 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0
  * @param bookedMicros the time of the trade's entry, which is later than its own in an uncross. Clients are not sent it
  * @param level whether the order is a level of the quote that has its id. False if the reversal was stored without that
+ * @param inUncross whether an uncross made the trade. The same holds for it
  */
 public record ReversedFill(
-        long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level)
-        implements LaneEvent {
+        long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level, boolean inUncross)
+ implements LaneEvent {
     static final int TYPE = 2;
 
     public static ReversedFill of(long timeMicros, ReverseTrade reversal, Side side) {
@@ -41,7 +42,7 @@ public record ReversedFill(
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
         boolean level = orders != null && (side == Side.BUY ? orders.buyIsLevel() : orders.sellIsLevel());
         return new ReversedFill(
-                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()), level);
+                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()), level, match.inUncross());
     }
 
     static ReversedFill read(Decoder in) {
@@ -52,13 +53,13 @@ public record ReversedFill(
                 Fill.read(in).asReversed(),
                 OrderState.read(in),
                 0,
-                in.hasRemaining() && in.flag());
+                in.hasRemaining() && in.flag(), in.hasRemaining() && in.flag());
     }
 
     @Override
     public void write(Encoder out) {
         fill.write(out.u8(TYPE).varint(timeMicros).varint(account).varint(pairSeq));
         order.write(out);
-        out.flag(level);
+        out.flag(level).flag(inUncross);
     }
 }

@@ -44,7 +44,7 @@ public record ReverseTrade(
 
     @Override
     public Rulebook since() {
-        return equals(withoutLevels()) ? Operation.super.since() : Rulebook.V0_6_0;
+        return equals(withoutMarks()) ? Operation.super.since() : Rulebook.V0_6_0;
     }
 
     @Override
@@ -106,7 +106,7 @@ public record ReverseTrade(
                                         trade.isLevel(Side.BUY),
                                         trade.isLevel(Side.SELL))
                                 : null,
-                        trade.timeMicros(stamp)));
+                        trade.timeMicros(stamp), trade.inUncross));
     }
 
     public TradeId trade() {
@@ -116,14 +116,12 @@ public record ReverseTrade(
     /** Whether this says of the trade what the ledger does. */
     public boolean undoes(long stamp, LedgerTrade trade) {
         ReverseTrade exact = of(stamp, trade);
-        return equals(exact) || equals(exact.withoutLevels()) || equals(exact.with(null));
+        return equals(exact) || equals(exact.withoutMarks()) || equals(exact.with(null));
     }
 
     /** As it was stored before {@link Rulebook#V0_6_0}. */
-    private ReverseTrade withoutLevels() {
-        return match == null || match.orders == null
-                ? this
-                : with(match.with(new Orders(match.orders.buy, match.orders.sell)));
+    private ReverseTrade withoutMarks() {
+        return match == null ? this : with(match.withoutMarks());
     }
 
     private ReverseTrade with(@Nullable Match other) {
@@ -152,7 +150,7 @@ public record ReverseTrade(
             long buyOrder,
             long sellOrder,
             @Nullable Orders orders,
-            long timeMicros) {
+            long timeMicros, boolean inUncross) {
         /** Added to the taker's side. */
         private static final int ORDERS_FOLLOW = 2;
 
@@ -163,17 +161,19 @@ public record ReverseTrade(
         private static final int BUY_IS_LEVEL = 8;
         private static final int SELL_IS_LEVEL = 16;
 
+        private static final int IN_UNCROSS = 32;
+
         /** Of a trade whose orders are not known. */
         public Match(
                 long stamp, long pairSeq, Side takerSide, long price, long quantity, long buyOrder, long sellOrder) {
-            this(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, null, Stamp.micros(stamp));
+            this(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, null, Stamp.micros(stamp), false);
         }
 
         private static Match read(Decoder in) {
             long stamp = in.varint();
             long pairSeq = in.varint();
             int flags = in.u8();
-            if (flags >= 2 * SELL_IS_LEVEL) {
+            if (flags >= 2 * IN_UNCROSS) {
                 throw new MalformedException("a reversal's match has unknown flags");
             }
             return new Match(
@@ -191,11 +191,12 @@ public record ReverseTrade(
                                     OrderState.read(in),
                                     (flags & BUY_IS_LEVEL) != 0,
                                     (flags & SELL_IS_LEVEL) != 0),
-                    (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint());
+                    (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint(), (flags & IN_UNCROSS) != 0);
         }
 
-        private Match with(Orders others) {
-            return new Match(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, others, timeMicros);
+        private Match withoutMarks() {
+            Orders plain = orders == null ? null : new Orders(orders.buy, orders.sell);
+            return new Match(stamp, pairSeq, takerSide, price, quantity, buyOrder, sellOrder, plain, timeMicros, false);
         }
 
         private void write(Encoder out) {
@@ -204,7 +205,7 @@ public record ReverseTrade(
                     : ORDERS_FOLLOW | (orders.buyIsLevel ? BUY_IS_LEVEL : 0) | (orders.sellIsLevel ? SELL_IS_LEVEL : 0);
             boolean hasOwnTime = timeMicros != Stamp.micros(stamp);
             out.varint(stamp).varint(pairSeq);
-            out.u8(takerSide.ordinal() | ofOrders | (hasOwnTime ? TIME_FOLLOWS : 0));
+            out.u8(takerSide.ordinal() | ofOrders | (hasOwnTime ? TIME_FOLLOWS : 0) | (inUncross ? IN_UNCROSS : 0));
             out.varint(price).varint(quantity).varint(buyOrder).varint(sellOrder);
             if (orders != null) {
                 orders.buy.write(out);

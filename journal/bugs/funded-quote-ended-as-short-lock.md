@@ -7,6 +7,6 @@
 **Cause.** A quote locks only what it needs beyond the last one's lock. The trip had released that, and funds had not heard of it yet.
 
 **Fix.** The first quote behind a `protect` that its shard has yet to answer locks in full, and the shard releases what is left over. If the account lacks that much, the quote waits for the answer.
-To make it always wait would have cost a MassQuote a round trip for each symbol. The checker allows the full lock for that one quote.
+To make it always wait would have cost a MassQuote a round trip for each symbol. That broke another promise, so the quote [now waits](quote-behind-a-protect-locked-twice.md).
 
 **Test.** `QuoteTest.aQuoteStandsBehindAProtectThatEndsATripOfWhichFundsHasYetToHear`.

@@ -43,7 +43,12 @@ public enum OrderField implements Field {
     /** On a protect: how long a fill counts. */
     WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6),
     /** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
-    BY_VALUE(Part.TERMS, Rulebook.V0_6);
+    BY_VALUE(Part.TERMS, Rulebook.V0_6),
+    /**
+     * On a FIX quote, which is marked once. Engines count {@code QuoteID} apart from {@code ClOrdID}, so its id stays free for an order,
+     * and after a rejection for a pull.
+     */
+    ID_APART(Part.TERMS, Rulebook.V0_6_0);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {
@@ -101,7 +106,7 @@ public enum OrderField implements Field {
 
     private boolean appliesTo(Action action) {
         return switch (this) {
-            case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME -> action == Action.QUOTE;
+            case LADDER, QUOTE_NUMBER, QUOTE_OUTCOME, ID_APART -> action == Action.QUOTE;
             case WINDOW_MILLIS, BY_VALUE -> action == Action.PROTECT;
             default -> true;
         };

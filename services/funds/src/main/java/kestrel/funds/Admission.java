@@ -28,7 +28,7 @@ final class Admission {
         NO_EFFECT,
         /** Short of money, or of room for another open order, which results on their way may bring. */
         WAIT_FOR_MONEY,
-        /** Depends on results in another way: it spends all that is available, or its id may just have come free. */
+        /** Depends on results in another way: it spends all that is available, its id may just have come free, or its ladder's lock. */
         WAIT_FOR_RESULTS,
         /**
          * Needs no barrier: a mass cancel, until the account's orders have been found and can be sent, or a taker

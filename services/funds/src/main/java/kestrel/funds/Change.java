@@ -154,7 +154,9 @@ enum Change {
     /** A key's tag, and then as {@link #SEQUENCE_NOTED}. */
     KEYS_SEQUENCE_NOTED(4),
     /** As {@link #VALUE_COUNTED}, and then the time up to which funds has every shard's fills. */
-    VALUE_COUNTED_IN_ANY_ORDER(5);
+    VALUE_COUNTED_IN_ANY_ORDER(5),
+    /** Account, asset, and the key that has set a new limit by value, in a table that is half full. */
+    VALUE_LIMIT_CHARGED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -10,7 +10,7 @@ import kestrel.state.RecordTable;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Keeps one key from filling the table of orders, that of their notes, that of quoters, or the matching processes' room. The first half of each is open to all, and
+ * Keeps one key from filling the table of orders, that of their notes, those of quoters and value limits, or the matching processes' room. The first half of each is open to all, and
  * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
  * That would let a few keys fill it together, so the last part is shared out equally.
  */
@@ -63,6 +63,10 @@ final class OrderShares {
 
     boolean allowsQuoter(long keyTag, int size, int limit) {
         return !isCounted(size, limit) || allows(quoters.get(quoters.find(keyTag, 0), 0), size, limit);
+    }
+
+    boolean allowsValueLimit(long held, int size, int limit) {
+        return !isCounted(size, limit) || allows(held, size, limit);
     }
 
     void chargeQuoter(long keyTag) {

@@ -70,9 +70,10 @@ final class QuoteAdmission {
     private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
         int shards = state.listing().shards();
         FillLimits sums = quotes.values.sums;
-        boolean isNew =
-                !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
-        if (isNew && (long) sums.size() * shards >= mostQuoters()) {
+        boolean isNew = protect.quantity > 0 && !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
+        long keyTag = from.throttle.keyTag;
+        int most = Math.ceilDiv(mostQuoters(), shards);
+        if (isNew && !state.shares.allowsValueLimit(quotes.values.chargedTo(keyTag), sums.size(), most)) {
             return admission.deny(from, protect, Reason.AT_CAPACITY);
         } else if (!sums.hasTripped(protect.account, pair.quote()) && !mayGoToEveryShard(from.throttle)) {
             return admission.deny(from, protect, Reason.OVERLOADED);
@@ -80,6 +81,9 @@ final class QuoteAdmission {
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
         recorder.send(new ValueLimit(
                 protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
+        if (isNew && OrderShares.isCounted(sums.size(), most)) {
+            recorder.chargeValueLimit(protect.account, pair.quote(), keyTag);
+        }
         return accept(from, protect);
     }
 
@@ -101,12 +105,14 @@ final class QuoteAdmission {
             return admission.deny(from, quote, Reason.AT_CAPACITY);
         } else if (ladder == NONE && admission.hasTooManyOrders(from, quote)) {
             return failPastBarrier(from, quote, Reason.TOO_MANY_ORDERS, pastBarrier);
+        } else if (!pastBarrier && quotes.isLockInDoubt(ladder, quote.account, pair)) {
+            return Verdict.WAIT_FOR_RESULTS;
         }
         Ladder asked = Ladder.of(quote);
         long forBids =
-                Math.max(0, asked.need(pair, Side.BUY) - quotes.expectedLock(ladder, quote.account, pair, Side.BUY));
+                Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
         long forAsks =
-                Math.max(0, asked.need(pair, Side.SELL) - quotes.expectedLock(ladder, quote.account, pair, Side.SELL));
+                Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
         if (!canLock(quote, pair, Side.BUY, forBids) || !canLock(quote, pair, Side.SELL, forAsks)) {
             return state.awaitsReversal(quote.account, quote.account)
                     ? admission.deny(from, quote, Reason.RESULTS_PENDING)

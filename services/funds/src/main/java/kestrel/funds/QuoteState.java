@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.Phase;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.tables.Ladders;
@@ -40,8 +41,8 @@ final class QuoteState {
     private final FundsState state;
     /** The quotes with levels that each shard has yet to answer. */
     private final LongArray inFlight;
-    /** By ladder, whether a protect has followed its last quote. */
-    private final LongArray protectedSince;
+    /** By ladder, whether a protect has followed its last quote, behind something that could trade. */
+    private final LongArray mayHaveTripped;
 
     private final Request standIn = new Request();
 
@@ -51,15 +52,15 @@ final class QuoteState {
         ladders = new Ladders(memory);
         inFlight = memory.newArray();
         values = new ValueLimits(memory, state.lanes);
-        protectedSince = memory.addedIn(Rulebook.V0_6_0).newArray();
+        mayHaveTripped = memory.addedIn(Rulebook.V0_6_0).newArray();
     }
 
-    /** What the next quote can count on. A protect on its way may be ending a trip that funds has yet to hear of, which left nothing locked. */
-    long expectedLock(int ladder, long account, Pair pair, Side side) {
-        boolean mayHaveTripped = protectedSince.get(ladder) != 0
+    /** Whether a protect on its way may be ending a trip that funds has yet to hear of, which would have left nothing locked. */
+    boolean isLockInDoubt(int ladder, long account, Pair pair) {
+        return mayHaveTripped.get(ladder) != 0
+                && ladders.mayStand(ladder)
                 && (quoters.awaitsProtect(quoters.find(account, pair.id()))
                         || values.awaitsSetting(account, pair.quote(), pair.shard()));
-        return mayHaveTripped ? 0 : ladders.expectedLock(ladder, side);
     }
 
     long inFlight(int shard) {
@@ -120,14 +121,21 @@ final class QuoteState {
 
     private void onProtected(long account, int pair) {
         int ladder = ladders.find(account, pair);
-        if (ladder != NONE && state.rules.noteProtectedLadders()) {
-            protectedSince.set(ladder, 1);
+        if (ladder != NONE && state.rules.noteProtectedLadders() && mayTradeUnheard(state.pair(pair))) {
+            mayHaveTripped.set(ladder, 1);
         }
     }
 
+    /** Ahead of the request that has just been sent. Any request may set off an uncross. */
+    private boolean mayTradeUnheard(Pair pair) {
+        return state.listing().partitions() > 1
+                || state.lanes.backlog(pair.shard()) > 1
+                || state.phases.of(pair.id()) != Phase.CONTINUOUS;
+    }
+
     private void forgetProtect(int ladder) {
-        if (protectedSince.get(ladder) != 0) {
-            protectedSince.set(ladder, 0);
+        if (mayHaveTripped.get(ladder) != 0) {
+            mayHaveTripped.set(ladder, 0);
         }
     }
 

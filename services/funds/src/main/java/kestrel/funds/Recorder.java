@@ -159,6 +159,11 @@ public final class Recorder {
         state.shares.chargeQuoter(keyTag);
     }
 
+    void chargeValueLimit(long account, int asset, long keyTag) {
+        Change.VALUE_LIMIT_CHARGED.start(body).varint(account).varint(asset).varint(keyTag);
+        state.quotes.values.charge(account, asset, keyTag);
+    }
+
     void charge(int order, long keyTag) {
         Change.ORDER_CHARGED.start(body).varint(order).varint(keyTag);
         state.charge(order, keyTag);
@@ -193,7 +198,7 @@ public final class Recorder {
         long fingerprint = Receipt.fingerprint(request);
         boolean shares = state.receipts.sharesId(request);
         long account = shares ? -request.account : request.account;
-        long id = shares ? Receipts.idOnPair(request.clientOrderId, request.pair) : request.clientOrderId;
+        long id = shares ? state.receipts.sharedId(request) : request.clientOrderId;
         Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
         state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);

@@ -198,6 +198,7 @@ final class Replayer {
             case VALUE_LIMIT_SENT ->
                 state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
             case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
+            case VALUE_LIMIT_CHARGED -> state.quotes.values.charge(number(), count(), number());
             case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
             case VALUE_COUNTED_IN_ANY_ORDER ->
                 state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import java.util.List;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,11 +19,7 @@ class QuoterShareTest extends Story {
 
     @Test
     void oneKeyLeavesRoomForOthersUnderAnyLeader() {
-        transfer(
-                "more",
-                LongStream.range(10, 110)
-                        .mapToObj(account -> new Row(account, USD, 1))
-                        .toArray(Row[]::new));
+        openAccounts();
 
         assertThat(answers(LongStream.range(10, 100)
                         .mapToObj(QuoterShareTest::protect)
@@ -37,6 +34,31 @@ class QuoterShareTest extends Story {
         long first = other.send(protect(ANN));
         venue.run();
         assertThat(other.answer(first)).isEqualTo("locked 0");
+    }
+
+    @Test
+    void oneKeyLeavesRoomForOthersValueLimitsAndGetsItsShareBack() {
+        openAccounts();
+        List<String> answers = answers(LongStream.range(10, 100)
+                .mapToObj(account -> limitValue(account, 3))
+                .toArray(Request[]::new));
+        long lastTaken = 10L + answers.lastIndexOf("locked 0");
+        failOver();
+        assertThat(answers(limitValue(100, 3))).containsExactly("at_capacity");
+        assertThat(answers(limitValue(lastTaken, 0), limitValue(100, 3))).containsOnly("locked 0");
+
+        FakeClient other = FakeClient.attached(venue, 0, new Key("other", "", Key.Access.TRADE, ANN, ANN), 1);
+        long first = other.send(limitValue(ANN, 3));
+        venue.run();
+        assertThat(other.answer(first)).isEqualTo("locked 0");
+    }
+
+    private void openAccounts() {
+        transfer("more", LongStream.range(10, 110).mapToObj(account -> new Row(account, USD, 1)).toArray(Row[]::new));
+    }
+
+    private static Request limitValue(long account, long units) {
+        return new Request().protectByValue(account, 1, BTC_USD, units, 1000);
     }
 
     private static Request protect(long account) {

@@ -32,7 +32,7 @@ final class MakerProtection {
         long limit;
         long windowMicros;
         long filled;
-        boolean protectedSinceQuote;
+        
 
         boolean isTripped() {
             return !trips.isEmpty() && trips.getLast().last == Long.MAX_VALUE;
@@ -68,16 +68,8 @@ final class MakerProtection {
             maker.trips.set(maker.trips.size() - 1, new Sends(maker.protectedAt, request.lastSend));
         }
         maker.protectedAt = request.firstSend;
-        maker.protectedSinceQuote = true;
+        
         ladders.expect(Event.Kind.QUOTED, request);
-    }
-
-    /** For a quote that locks. Returns whether it is the account's first since a {@code protect}. */
-    boolean onQuote(long account) {
-        Maker maker = maker(account);
-        boolean isFirst = maker.protectedSinceQuote;
-        maker.protectedSinceQuote = false;
-        return isFirst;
     }
 
     boolean isTripped(long account) {

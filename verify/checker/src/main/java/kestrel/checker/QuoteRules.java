@@ -53,9 +53,8 @@ final class QuoteRules {
         if (outcome == QuoteOutcome.INSUFFICIENT_FUNDS) {
             judgeShortage(request, quote, held);
         }
-        boolean mayLockAll = places(outcome) && protection.onQuote(request.account);
         for (Side side : Side.values()) {
-            judgeLock(request, outcome, side, held[side.ordinal()], added[side.ordinal()], mayLockAll);
+            judgeLock(request, outcome, side, held[side.ordinal()], added[side.ordinal()]);
         }
         if (outcome != QuoteOutcome.TOO_LATE) {
             ladder.highestNumber = quote.number();
@@ -145,18 +144,17 @@ final class QuoteRules {
                 quote.need(pair, Side.SELL) - held[Side.SELL.ordinal()]);
     }
 
-    private static boolean places(QuoteOutcome outcome) {
-        return outcome == QuoteOutcome.APPLIED || outcome == QuoteOutcome.PROTECTION_TRIPPED;
-    }
+    
 
-    /** Only the increase is locked, or all just after a protect. Funds may not yet know what has left the last quote's ladder, and then locks less. */
+    /** Only the increase is locked. Funds may not yet know what has left the last quote's ladder, and then locks less. */
     private void judgeLock(
-            Request request, QuoteOutcome outcome, Side side, long held, long added, boolean mayLockAll) {
+            Request request, QuoteOutcome outcome, Side side, long held, long added) {
         long[] lastNeed = ladders.of(request.account).lastNeed;
-        long need = places(outcome) ? Objects.requireNonNull(request.quote).need(pair, side) : 0;
+        boolean places = outcome == QuoteOutcome.APPLIED || outcome == QuoteOutcome.PROTECTION_TRIPPED;
+        long need = places ? Objects.requireNonNull(request.quote).need(pair, side) : 0;
         long least = Math.max(0, need - lastNeed[side.ordinal()]);
         long most = Math.max(0, need - held);
-        if (added < least || (added > most && !(mayLockAll && added == need))) {
+        if (added < least || added > most) {
             violation(
                     Promise.LOCKS,
                     request,

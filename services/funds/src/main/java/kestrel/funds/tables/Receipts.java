@@ -1,5 +1,6 @@
 package kestrel.funds.tables;
 
+import kestrel.protocol.OrderField;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
@@ -89,31 +90,50 @@ public final class Receipts {
         return receipt == NONE ? file.find(account, clientOrderId) : view(receipt);
     }
 
+    /** As {@link #lookUp}, for the first quote with that id and {@link OrderField#ID_APART}. */
+    public @Nullable Receipt lookUpApart(long account, long clientOrderId) {
+        return lookUp(-account, idOnPair(clientOrderId, Request.ALL_PAIRS));
+    }
+
     /** As {@link #lookUp}, for the quote with that id on one pair. */
     public @Nullable Receipt lookUpQuote(long account, long clientOrderId, int pair) {
-        Receipt first = lookUp(account, clientOrderId);
-        return first != null && first.isOfQuote() && first.pair() == pair
-                ? first
-                : lookUp(-account, idOnPair(clientOrderId, pair));
+        Receipt found = lookUp(account, clientOrderId);
+        found = isOfQuoteOn(pair, found) ? found : lookUpApart(account, clientOrderId);
+        return isOfQuoteOn(pair, found) ? found : lookUp(-account, idOnPair(clientOrderId, pair));
+    }
+
+    private static boolean isOfQuoteOn(int pair, @Nullable Receipt receipt) {
+        return receipt != null && receipt.isOfQuote() && receipt.pair() == pair;
     }
 
     /**
-     * Whether it is a quote whose id another request has taken. A quote's id need only be new on its pair, so its receipt then goes
-     * under the negated account and {@link #idOnPair}.
+     * Whether it is a quote whose id another request has taken, or may. A quote's id need only be new on its pair, so its receipt
+     * then goes under the negated account and {@link #sharedId}.
      */
     public boolean sharesId(Request request) {
-        return request.action == Action.QUOTE && lookUp(request.account, request.clientOrderId) != null;
+        return request.action == Action.QUOTE
+                && (request.get(OrderField.ID_APART) != 0 || lookUp(request.account, request.clientOrderId) != null);
+    }
+
+    public long sharedId(Request quote) {
+        boolean isFirstApart =
+                quote.get(OrderField.ID_APART) != 0 && lookUpApart(quote.account, quote.clientOrderId) == null;
+        return idOnPair(quote.clientOrderId, isFirstApart ? Request.ALL_PAIRS : quote.pair);
     }
 
     /** Its two high bits keep it apart from the other marks of negated accounts. */
-    public static long idOnPair(long clientOrderId, int pair) {
+    private static long idOnPair(long clientOrderId, int pair) {
         return ((clientOrderId + (pair + 1L) * ODD) & Long.MAX_VALUE) | 1L << (Long.SIZE - 2);
     }
 
     /** The slot of a pending receipt. The pair is that of a quote, and otherwise {@link Request#ALL_PAIRS}. */
     public int findPending(long account, long clientOrderId, int quotePair) {
-        int shared = quotePair == Request.ALL_PAIRS ? NONE : find(-account, idOnPair(clientOrderId, quotePair));
-        return shared == NONE ? find(account, clientOrderId) : shared;
+        if (quotePair == Request.ALL_PAIRS) {
+            return find(account, clientOrderId);
+        }
+        int shared = find(-account, idOnPair(clientOrderId, quotePair));
+        shared = shared != NONE ? shared : find(-account, idOnPair(clientOrderId, Request.ALL_PAIRS));
+        return shared != NONE && isOfQuoteOn(quotePair, view(shared)) ? shared : find(account, clientOrderId);
     }
 
     /** The slot of a receipt that has not been filed. */
@@ -125,7 +145,7 @@ public final class Receipts {
         boolean shares = sharesId(request);
         add(
                 shares ? -request.account : request.account,
-                shares ? idOnPair(request.clientOrderId, request.pair) : request.clientOrderId,
+                shares ? sharedId(request) : request.clientOrderId,
                 Receipt.fingerprint(request),
                 Receipt.kind(request, Fate.State.PENDING, 0),
                 request.price,

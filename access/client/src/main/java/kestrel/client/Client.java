@@ -553,8 +553,11 @@ public final class Client implements Agent {
                 _ -> query.apply(new Queries(calls, () -> markets().listing())));
     }
 
-    /** It cannot wait for the client to be ready, since a resumed client is ready only once such requests are answered. */
-    private CompletableFuture<Fate> fateOfFirst(Request repeated) {
+    /**
+     * For the venue's own doors: as {@link #fateOfRepeat}, for an earlier copy of this request. It cannot wait for the client to be ready,
+     * since a resumed client is ready only once such requests are answered.
+     */
+    public CompletableFuture<Fate> fateOfFirst(Request repeated) {
         return new Queries(calls, () -> markets().listing()).fateOfFirst(repeated);
     }
 

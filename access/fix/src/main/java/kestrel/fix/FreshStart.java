@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -59,7 +60,8 @@ final class FreshStart {
     /** What {@link #prepare} has found, until it is applied. */
     private @Nullable Found found;
 
-    private record Found(ReportCursor present, List<AccountOrders> pages, Map<QuotedPairs.Key, Integer> ladders) {}
+    private record Found(
+            ReportCursor present, List<AccountOrders> pages, Map<QuotedPairs.Key, Set<QuotedPairs.Level>> ladders) {}
 
     FreshStart(SessionContext context, DoorThread thread, Logon logon) {
         this.context = context;

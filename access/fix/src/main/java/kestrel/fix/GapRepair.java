@@ -30,7 +30,7 @@ final class GapRepair {
     private static final class Attempt {
         final Map<OrderTable.Id, OpenOrder> listed = new HashMap<>();
         final Set<OrderTable.Id> touched = new HashSet<>();
-        final Map<QuotedPairs.Key, Integer> ladders = new HashMap<>();
+        final Map<QuotedPairs.Key, Set<QuotedPairs.Level>> ladders = new HashMap<>();
         Runnable dropDecided = () -> {};
         boolean listing;
     }
@@ -61,7 +61,7 @@ final class GapRepair {
 
     /** Starts again, if there is anything to repair. */
     void start() {
-        if (store.tableState() == TableState.EXACT) {
+        if (store.tableState() == TableState.EXACT && !store.quoted.hasUncounted(logon.accounts())) {
             attempt = null;
             return;
         }
@@ -74,7 +74,8 @@ final class GapRepair {
             store.quoted.startListing();
             CompletableFuture<Void> listed = client.listOrders(order -> {
                 store.quoted.collect(order, next.ladders);
-                if (logon.accounts().contains(order.account())
+                if (store.tableState() != TableState.EXACT
+                        && logon.accounts().contains(order.account())
                         && !order.level()
                         && next.listed.size() <= OrderTable.MAX_ORDERS) {
                     next.listed.put(new OrderTable.Id(order.account(), order.clientOrderId()), order);
@@ -103,7 +104,10 @@ final class GapRepair {
 
     private void finish(Attempt done) {
         attempt = null;
-        if (done.listed.size() > OrderTable.MAX_ORDERS) {
+        store.quoted.onListed(done.ladders, logon.accounts());
+        if (store.tableState() == TableState.EXACT) {
+            return;
+        } else if (done.listed.size() > OrderTable.MAX_ORDERS) {
             context.logOut(FreshStart.TOO_MANY);
             return;
         }
@@ -115,7 +119,6 @@ final class GapRepair {
             }
         });
         done.dropDecided.run();
-        store.quoted.onListed(done.ladders, logon.accounts());
         if (store.tableState().isGap()) {
             store.send(StatusMessages.news(
                     StatusMessages.GAP_CLOSED, "every fill has been sent; ask for the status of open orders"));

@@ -9,8 +9,10 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.client.ClientException;
 import kestrel.client.Event;
 import kestrel.client.Markets;
@@ -150,9 +152,7 @@ final class OrderEntry {
         }
         context.wake();
         if (ticket.quotes != null && answer.event != Event.UNKNOWN) {
-            // A protect that is a copy has its first's answer.
-            Reason denial = answer.fate != null ? answer.fate.reason() : answer.reason;
-            onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), denial);
+            onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), answer.reason, answer.fate);
             return;
         }
         switch (answer.event) {
@@ -254,9 +254,18 @@ final class OrderEntry {
         quotes.requests().forEach(part -> writeAhead.send(ticket, part));
     }
 
-    private void onPartAnswered(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial) {
-        quotes.onAnswer(part, denial, store.quoted);
-        finishIfAnswered(ticket, quotes);
+    /** What is said of a part must also be true of its first copy, whose fate is read unless it is given. */
+    private void onPartAnswered(
+            Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial, @Nullable Fate first) {
+        boolean mayRepeat =
+                denial == Reason.DUPLICATE_ID ? part.action == Action.QUOTE : denial != null && ticket.possDup;
+        if (first == null && mayRepeat) {
+            Request copy = new Request().copyFrom(part);
+            askFate(() -> venue.client().fateOfFirst(copy), fate -> onPartAnswered(ticket, quotes, copy, denial, fate));
+        } else {
+            quotes.onAnswer(part, denial, requireNonNullElse(first, Fate.UNKNOWN), store.quoted);
+            finishIfAnswered(ticket, quotes);
+        }
     }
 
     private void finishIfAnswered(Ticket ticket, QuoteEntry quotes) {
@@ -459,7 +468,7 @@ final class OrderEntry {
 
     private void onUnsent(Ticket ticket, Request unsent, Reason reason) {
         if (ticket.quotes != null) {
-            onPartAnswered(ticket, ticket.quotes, unsent, reason);
+            onPartAnswered(ticket, ticket.quotes, unsent, reason, null);
         } else {
             onDenied(ticket, unsent.account, reason);
         }
@@ -475,8 +484,12 @@ final class OrderEntry {
     }
 
     private void askFate(Ticket ticket, long account, int origin, Consumer<Fate> sequel) {
+        askFate(() -> venue.client().fateOfRepeat(account, ticket.id, origin), sequel);
+    }
+
+    private void askFate(Supplier<CompletableFuture<Fate>> read, Consumer<Fate> sequel) {
         venue.persist(
-                () -> Answer.of(venue.client().fateOfRepeat(account, ticket.id, origin)),
+                () -> Answer.of(read.get()),
                 answer -> sequel.accept(answer.value() == null ? Fate.UNKNOWN : answer.value()));
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -18,7 +19,7 @@ final class OrderListing {
     static final int FEW_ACCOUNTS = 8;
 
     final List<AccountOrders> pages = new ArrayList<>();
-    final Map<QuotedPairs.Key, Integer> ladders = new HashMap<>();
+    final Map<QuotedPairs.Key, Set<QuotedPairs.Level>> ladders = new HashMap<>();
     private final Client client;
     private final QuotedPairs quoted;
     private final Predicate<OpenOrder> isFollowed;

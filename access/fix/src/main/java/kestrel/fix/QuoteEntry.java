@@ -11,15 +11,17 @@ import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.fix.wire.Support;
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A MassQuote or a QuoteCancel on its way, which funds takes a pair at a time. It is answered once every part has been.
  *
- * <p>A quote's number keeps a second copy from acting, so it needs no receipt. A copy whose first never came has prices from before
+ * <p>Each part is marked once, so funds answers a second copy with the first's fate. A copy whose first never came has prices from before
  * an outage, and the client may have cancelled everything since. So it fails as stale, and only pulls.
  */
 final class QuoteEntry {
@@ -27,6 +29,8 @@ final class QuoteEntry {
     private final List<Part> parts;
     private final @Nullable Reason[] denials;
     private final BitSet unanswered = new BitSet();
+    /** The quotes whose id an earlier one has had on their pair. */
+    private final BitSet tooLate = new BitSet();
 
     private QuoteEntry(Ticket ticket, List<Part> parts) {
         this.ticket = ticket;
@@ -52,8 +56,9 @@ final class QuoteEntry {
             Request request = part.request();
             if (request.action == Action.PROTECT) {
                 request.with(request.options.withOnce().withValidUntil(protectUntil));
-            } else if (ticket.possDup) {
-                Quotes.failIfPlacing(request, Reason.STALE);
+            } else {
+                request.with(request.options.withOnce()).with(OrderField.ID_APART, 1);
+                Quotes.failIfPlacing(request, ticket.possDup ? Reason.STALE : null);
             }
         }
         return new QuoteEntry(ticket, parts);
@@ -81,12 +86,15 @@ final class QuoteEntry {
         return unanswered.isEmpty();
     }
 
-    void onAnswer(Request answered, @Nullable Reason denial, QuotedPairs quoted) {
+    /** @param first the fate of an earlier request with the part's id, which stands in for a denial */
+    void onAnswer(Request answered, @Nullable Reason denial, Fate first, QuotedPairs quoted) {
+        boolean isRepeat = first.state() != Fate.State.UNKNOWN;
         for (int i = unanswered.nextSetBit(0); i >= 0; i = unanswered.nextSetBit(i + 1)) {
             Request request = parts.get(i).request();
             if (request.pair == answered.pair && request.action == answered.action) {
                 unanswered.clear(i);
-                denials[i] = denial;
+                denials[i] = isRepeat ? first.reason() : denial;
+                tooLate.set(i, isRepeat && request.action == Action.QUOTE);
                 if (request.placesLevels()) {
                     quoted.onDecided(request, denial == null);
                 }
@@ -102,6 +110,8 @@ final class QuoteEntry {
             Reason denial = denials[i];
             if (denial != null) {
                 store.send(QuoteReports.denial(ticket, parts.get(i), denial));
+            } else if (tooLate.get(i)) {
+                store.send(QuoteReports.tooLate(ticket, parts.get(i)));
             }
             // A protect that is taken changes no price.
             if (parts.get(i).request().action == Action.QUOTE) {

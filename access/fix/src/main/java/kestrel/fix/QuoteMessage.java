@@ -45,10 +45,10 @@ final class QuoteMessage {
         return ladders.computeIfAbsent(symbol, _ -> new LadderReader(markets, markets.pairOrCode(symbol)));
     }
 
-    /** Each symbol's quote, after its protect if the message sets the protection. */
+    /** Each symbol's protect if the message sets the protection, and then the quotes, which so wait for those only once. */
     List<Part> parts(Ticket ticket) {
         List<Part> parts = new ArrayList<>();
-
+        List<Part> quotes = new ArrayList<>();
         ladders.forEach((symbol, ladder) -> {
             Request quote = ladder.toQuote(ticket.account, ticket.id, new Request());
             if (message.has(Kestrel.PROTECTION_QUANTITY)
@@ -70,8 +70,9 @@ final class QuoteMessage {
                     parts.add(new Part(symbol, protect));
                 }
             }
-            parts.add(new Part(symbol, quote));
+            quotes.add(new Part(symbol, quote));
         });
+        parts.addAll(quotes);
         return parts;
     }
 

@@ -70,6 +70,10 @@ final class QuoteReports {
                 textOf(ticket, reason) + " action=" + Words.of(part.request().action));
     }
 
+    static PlainMessage tooLate(Ticket ticket, QuoteMessage.Part part) {
+        return status(ticket.account, ticket.id, part.symbol(), REJECTED, Words.of(Outcome.TOO_LATE));
+    }
+
     /** A level that has not traded has no state in its reports, and its end has no quantity either. */
     static OrderState stateOf(Report level) {
         return level.order != null ? level.order : new OrderState("", level.levelPrice, level.quantity, 0, 0);
@@ -77,6 +81,9 @@ final class QuoteReports {
 
     void onEvent(Report event) {
         Request request = event.request;
+        if (event.level && (request == null || request.action != Action.QUOTE)) {
+            store.quoted.onLevel(event);
+        }
         boolean isOwn = store.quoted.isOwn(event.account, event.pair);
         if (request != null && request.action == Action.QUOTE) {
             isOwn = store.quoted.has(event.account, event.pair) || request.isPull();
@@ -84,8 +91,6 @@ final class QuoteReports {
         }
         if (event.level && event.event == Event.RESTING) {
             standing++;
-        } else if (event.level && event.event == Event.DONE && (request == null || request.action != Action.QUOTE)) {
-            store.quoted.onLevelEnded(event.account, event.pair, event.removal != null);
         }
         if (!event.level && request != null) {
             onRequestDone(event, request, isOwn);
@@ -114,7 +119,7 @@ final class QuoteReports {
             tell(done, 0, REMOVED, "replaced", "");
         }
         if (hasActed) {
-            store.quoted.onReplaced(done.account, done.pair, isOwn && request.placesLevels(), standing);
+            store.quoted.onReplaced(request, isOwn && request.placesLevels(), standing);
         }
         store.quoted.onReported(request);
         standing = 0;

@@ -1,16 +1,24 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import kestrel.client.Event;
+import kestrel.client.Report;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.OpenOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pairs that a session has quoted for each account, whether the ladder there is its own, and whether any of that stands or is
@@ -25,24 +33,49 @@ final class QuotedPairs {
     record Key(long account, int pair) {}
 
     /** What the tape has of a pair. */
-    private record Stored(boolean isOwn, int levels, boolean isOnItsWay) {}
+    private record Stored(boolean isOwn, int levels, boolean isOnItsWay, long lastId) {}
+
+    record Level(long quoteId, Side side, long price) {}
 
     private static final class Quoted {
         boolean isOwn;
         /** How many of the session's own stand. */
         int levels;
-        /** Whether one may have ended since {@link #startListing}, which the listing may or may not show. */
-        boolean hasShrunk = true;
+        /** No quote of the session's with a higher id has placed levels, unless it is on its way. */
+        long lastId;
+        /** Those that have ended since {@link #startListing}, which the listing may or may not show. Null unless they are being counted. */
+        @Nullable
+        Set<Level> ended;
 
         // Of this connection's quotes that place levels.
         int undecided;
+        long sentId;
         long unreportedId;
         long acceptedAt;
         /** Whether an earlier connection had a quote on its way. */
         boolean isInherited;
 
         Stored stored() {
-            return new Stored(isOwn, levels, undecided > 0 || unreportedId != 0 || isInherited);
+            boolean isOnItsWay = undecided > 0 || unreportedId != 0 || isInherited;
+            return new Stored(isOwn, levels, isOnItsWay, isOnItsWay ? Math.max(lastId, sentId) : lastId);
+        }
+
+        /** A level of a later quote shows that another session has taken the pair over, although this one missed that. */
+        void onLevelOf(long quoteId) {
+            if (quoteId > stored().lastId) {
+                isOwn = false;
+                levels = 0;
+            }
+        }
+
+        void count(Set<Level> listed) {
+            if (ended != null) {
+                levels = (int)
+                        listed.stream().filter(Predicate.not(ended::contains)).count();
+            } else if (listed.isEmpty()) {
+                levels = 0;
+            }
+            listed.forEach(level -> onLevelOf(level.quoteId));
         }
 
         boolean isInUse() {
@@ -70,7 +103,10 @@ final class QuotedPairs {
         if (pairs.size() < MAX_PAIRS) {
             pairs.computeIfAbsent(new Key(quote.account, quote.pair), _ -> new Quoted());
         }
-        change(quote.account, quote.pair, quoted -> quoted.undecided++);
+        change(quote.account, quote.pair, quoted -> {
+            quoted.sentId = Math.max(quoted.stored().isOnItsWay ? quoted.sentId : 0, quote.clientOrderId);
+            quoted.undecided++;
+        });
         return has(quote.account, quote.pair);
     }
 
@@ -80,6 +116,7 @@ final class QuotedPairs {
             quoted.undecided--;
             if (accepted) {
                 quoted.unreportedId = Math.max(quoted.unreportedId, quote.clientOrderId);
+                quoted.lastId = Math.max(quoted.lastId, quote.clientOrderId);
                 quoted.acceptedAt = ++acceptances;
             }
         });
@@ -94,21 +131,29 @@ final class QuotedPairs {
         });
     }
 
-    void onReplaced(long account, int pair, boolean isOwn, int levels) {
-        change(account, pair, quoted -> {
+    void onReplaced(Request quote, boolean isOwn, int levels) {
+        change(quote.account, quote.pair, quoted -> {
+            if (isOwn) {
+                quoted.lastId = Math.max(quote.clientOrderId, quoted.isInherited ? quoted.lastId : quoted.unreportedId);
+            }
             quoted.isOwn = isOwn;
             quoted.levels = isOwn ? levels : 0;
         });
     }
 
-    /** {@code isOfAll} if the whole ladder goes with it. */
-    void onLevelEnded(long account, int pair, boolean isOfAll) {
-        change(account, pair, quoted -> {
-            quoted.hasShrunk = true;
-            if (isOfAll) {
+    /** For an event of a level that no quote has caused. */
+    void onLevel(Report event) {
+        change(event.account, event.pair, quoted -> {
+            quoted.onLevelOf(event.clientOrderId);
+            if (event.event != Event.DONE) {
+                return;
+            }
+            if (event.removal != null) {
                 quoted.levels = 0;
             } else if (quoted.levels > 0) {
                 quoted.levels--;
+            } else if (quoted.levels == UNCOUNTED && quoted.ended != null) {
+                quoted.ended.add(new Level(event.clientOrderId, requireNonNull(event.side), event.levelPrice));
             }
         });
     }
@@ -126,7 +171,7 @@ final class QuotedPairs {
         return pairs.values().stream().anyMatch(quoted -> quoted.isOwn);
     }
 
-    /** Nobody can tell who quoted last in a gap, and a fill is better told twice than never. */
+    /** Until a level shows who quoted last in a gap, a fill is better told twice than never. */
     void assumeOwn() {
         changeEach(_ -> true, quoted -> quoted.isOwn = true);
     }
@@ -134,33 +179,42 @@ final class QuotedPairs {
     /** For pairs whose events the session misses. What may stand there counts until {@link #onListed}. */
     void doubt(Predicate<Key> isMissed) {
         changeEach(isMissed, quoted -> {
+            quoted.isOwn |= quoted.isInUse();
             quoted.levels = quoted.isInUse() ? UNCOUNTED : 0;
-            quoted.hasShrunk = true;
+            quoted.ended = null;
         });
     }
 
     /** For a listing that has all events told so far, and none that are still untold at {@link #onListed}. Only such a one can count. */
     void startListing() {
-        pairs.values().forEach(quoted -> quoted.hasShrunk = false);
+        pairs.values().forEach(quoted -> quoted.ended = quoted.levels == UNCOUNTED ? new HashSet<>() : null);
     }
 
-    /** Counts a listed order, if it is a level where the session has quoted. */
-    void collect(OpenOrder listed, Map<Key, Integer> ladders) {
+    boolean hasUncounted(Accounts followed) {
+        return pairs.entrySet().stream()
+                .anyMatch(each -> each.getValue().levels == UNCOUNTED && followed.contains(each.getKey().account));
+    }
+
+    /** Notes a listed order, if it is a level where the session has quoted. */
+    void collect(OpenOrder listed, Map<Key, Set<Level>> ladders) {
         if (listed.level() && has(listed.account(), listed.pair())) {
-            ladders.merge(new Key(listed.account(), listed.pair()), 1, Integer::sum);
+            ladders.computeIfAbsent(new Key(listed.account(), listed.pair()), _ -> new HashSet<>())
+                    .add(new Level(
+                            listed.clientOrderId(),
+                            listed.side(),
+                            listed.state().price()));
         }
     }
 
     /** Takes what {@link #collect} has made of a whole listing. */
-    void onListed(Map<Key, Integer> ladders, Accounts followed) {
+    void onListed(Map<Key, Set<Level>> ladders, Accounts followed) {
         for (Key key : pairs.keySet()) {
-            int listed = ladders.getOrDefault(key, 0);
+            Set<Level> listed = ladders.getOrDefault(key, Set.of());
             change(key.account, key.pair, quoted -> {
-                if (quoted.levels == UNCOUNTED
-                        && followed.contains(key.account)
-                        && (listed == 0 || !quoted.hasShrunk)) {
-                    quoted.levels = listed;
+                if (quoted.levels == UNCOUNTED && followed.contains(key.account)) {
+                    quoted.count(listed);
                 }
+                quoted.ended = null;
             });
         }
     }
@@ -213,6 +267,7 @@ final class QuotedPairs {
             } else if (quoted.isOwn) {
                 quoted.levels = UNCOUNTED;
             }
+            quoted.lastId = in.hasRemaining() ? in.varint() : Long.MAX_VALUE;
         }
     }
 
@@ -239,7 +294,8 @@ final class QuotedPairs {
                 .varint(key.pair)
                 .flag(stored.isOwn)
                 .signed(stored.levels)
-                .flag(stored.isOnItsWay);
+                .flag(stored.isOnItsWay)
+                .varint(stored.lastId);
         tape.finish();
     }
 }

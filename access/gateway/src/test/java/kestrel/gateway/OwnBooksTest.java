@@ -207,7 +207,8 @@ class OwnBooksTest {
                         10,
                         20,
                         new ReverseTrade.Orders(new OrderState("", 100, 5, 5, 500), new OrderState("", 100, 5, 5, 500)),
-                        Stamp.micros(stamp), false));
+                        Stamp.micros(stamp),
+                        false));
         rig.venue.announce(lane -> lane.operation(new Operated("operator", 1, reversal)));
     }
 }

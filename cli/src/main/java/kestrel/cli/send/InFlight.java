@@ -187,7 +187,8 @@ final class InFlight {
         }
         if (request.action == Action.PROTECT) {
             rejections.remove(guardOf(request));
-            limits.merge(guardOf(request),
+            limits.merge(
+                    guardOf(request),
                     new Limit(entry),
                     (last, next) -> last.amount == next.amount && last.windowMillis == next.windowMillis ? last : next);
         }

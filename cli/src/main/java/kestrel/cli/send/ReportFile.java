@@ -1,12 +1,10 @@
 package kestrel.cli.send;
 
-import kestrel.protocol.Request;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import kestrel.cli.input.OrderRow;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -14,6 +12,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
 import kestrel.runtime.Futures;
 
 /**

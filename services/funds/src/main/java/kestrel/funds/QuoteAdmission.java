@@ -70,7 +70,9 @@ final class QuoteAdmission {
     private Verdict decideValueLimit(Attachment from, Request protect, Pair pair) {
         int shards = state.listing().shards();
         FillLimits sums = quotes.values.sums;
-        boolean isNew = protect.quantity > 0 && !sums.isCounting(protect.account, pair.quote()) && !sums.hasTripped(protect.account, pair.quote());
+        boolean isNew = protect.quantity > 0
+                && !sums.isCounting(protect.account, pair.quote())
+                && !sums.hasTripped(protect.account, pair.quote());
         long keyTag = from.throttle.keyTag;
         int most = Math.ceilDiv(mostQuoters(), shards);
         if (isNew && !state.shares.allowsValueLimit(quotes.values.chargedTo(keyTag), sums.size(), most)) {
@@ -109,10 +111,8 @@ final class QuoteAdmission {
             return Verdict.WAIT_FOR_RESULTS;
         }
         Ladder asked = Ladder.of(quote);
-        long forBids =
-                Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
-        long forAsks =
-                Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
+        long forBids = Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));
+        long forAsks = Math.max(0, asked.need(pair, Side.SELL) - quotes.ladders.expectedLock(ladder, Side.SELL));
         if (!canLock(quote, pair, Side.BUY, forBids) || !canLock(quote, pair, Side.SELL, forAsks)) {
             return state.awaitsReversal(quote.account, quote.account)
                     ? admission.deny(from, quote, Reason.RESULTS_PENDING)

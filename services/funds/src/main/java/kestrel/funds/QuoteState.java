@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.Phase;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.funds.tables.Ladders;
@@ -13,6 +12,7 @@ import kestrel.protocol.LadderChange;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Receipt;
-import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;

@@ -244,7 +244,9 @@ final class RepeatCheck {
 
     /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
     Reason keepRejection(Throttle key, Request request, Reason reason) {
-        if (!hasRoomFor(key, request)) {
+        if (request.get(OrderField.ID_APART) != 0 && !request.isRetry()) {
+            return reason;
+        } else if (!hasRoomFor(key, request)) {
             return Reason.AT_CAPACITY;
         }
         if (request.options.once()) {

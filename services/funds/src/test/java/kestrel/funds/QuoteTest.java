@@ -257,14 +257,14 @@ class QuoteTest extends Story {
     }
 
     @Test
-    void aRetryWhoseFirstNeverCameActsOnlyIfItIsAPull() {
+    void aRetryWhoseFirstNeverCameDoesNotActEvenIfItIsAPull() {
         Request quote = bid(2, 11, 1).with(RequestOptions.NONE.withOnce());
         Request pull = quote(3, Ladder.builder()).with(RequestOptions.NONE.withOnce());
         quote.resent = true;
         pull.resent = true;
 
-        assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "locked 0");
-        assertThat(openIds()).isEmpty();
+        assertThat(answers(bid(1, 10, 1), quote, pull)).containsExactly("locked 10", "not_received", "not_received");
+        assertThat(openIds()).containsExactly(1L);
     }
 
     @Test
@@ -321,6 +321,42 @@ class QuoteTest extends Story {
                         bid(6, 10, 20)))
                 .endsWith("locked 200", "locked 0");
         assertThat(openIds()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aQuoteBehindAProtectLocksOnlyItsIncrease(boolean byValue) {
+        answers(bid(1, 10, 20));
+
+        assertThat(answers(sell(2, BTC_USD, 50, 1), byValue ? limitByValue(3, 30) : protect(3), bid(4, 10, 21)))
+                .endsWith("locked 10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void itWaitsForNoShardThatCanHaveTradedNothing(boolean byValue) {
+        answers(bid(1, 10, 20));
+
+        client.send(byValue ? limitByValue(2, 30) : protect(2));
+        long quote = client.send(bid(3, 10, 20));
+        venue.turn(0);
+
+        assertThat(client.answer(quote)).isEqualTo("locked 0");
+    }
+
+    @Test
+    void aFixQuoteHasAReceiptOnEachPairAndLeavesItsIdToALaterOrder() {
+        RequestOptions once = RequestOptions.NONE.withOnce();
+        Request other =
+                new Request().quote(ANN, 1, ETH_USD, Ladder.builder().bid(10, 2).build());
+        assertThat(answers(
+                        bid(1, 10, 1).with(once).with(OrderField.ID_APART, 1),
+                        new Request().copyFrom(other).with(once).with(OrderField.ID_APART, 1),
+                        buy(1, BTC_USD, 1, 1).with(once)))
+                .containsExactly("locked 10", "locked 20", "locked 1");
+        failOver();
+
+        assertThat(answers(bid(1, 10, 1).with(once), other.with(once))).containsOnly("repeated");
     }
 
     private void quoteTwoShardsUnderALimitOf(long units) {

@@ -1,10 +1,10 @@
 package kestrel.funds;
 
-import java.util.List;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.protocol.Key;
 import kestrel.protocol.Request;
@@ -54,7 +54,11 @@ class QuoterShareTest extends Story {
     }
 
     private void openAccounts() {
-        transfer("more", LongStream.range(10, 110).mapToObj(account -> new Row(account, USD, 1)).toArray(Row[]::new));
+        transfer(
+                "more",
+                LongStream.range(10, 110)
+                        .mapToObj(account -> new Row(account, USD, 1))
+                        .toArray(Row[]::new));
     }
 
     private static Request limitValue(long account, long units) {

@@ -32,7 +32,6 @@ final class MakerProtection {
         long limit;
         long windowMicros;
         long filled;
-        
 
         boolean isTripped() {
             return !trips.isEmpty() && trips.getLast().last == Long.MAX_VALUE;
@@ -68,7 +67,7 @@ final class MakerProtection {
             maker.trips.set(maker.trips.size() - 1, new Sends(maker.protectedAt, request.lastSend));
         }
         maker.protectedAt = request.firstSend;
-        
+
         ladders.expect(Event.Kind.QUOTED, request);
     }
 

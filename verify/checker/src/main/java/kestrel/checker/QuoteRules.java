@@ -144,11 +144,8 @@ final class QuoteRules {
                 quote.need(pair, Side.SELL) - held[Side.SELL.ordinal()]);
     }
 
-    
-
     /** Only the increase is locked. Funds may not yet know what has left the last quote's ladder, and then locks less. */
-    private void judgeLock(
-            Request request, QuoteOutcome outcome, Side side, long held, long added) {
+    private void judgeLock(Request request, QuoteOutcome outcome, Side side, long held, long added) {
         long[] lastNeed = ladders.of(request.account).lastNeed;
         boolean places = outcome == QuoteOutcome.APPLIED || outcome == QuoteOutcome.PROTECTION_TRIPPED;
         long need = places ? Objects.requireNonNull(request.quote).need(pair, side) : 0;

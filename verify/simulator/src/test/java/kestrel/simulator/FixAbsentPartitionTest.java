@@ -60,6 +60,28 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
+    void norIsACopyOfAMassQuote() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
+        firm.send(buy("first", 3, 1, 5)).expectOnly("150=0");
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
+        machines(Role.FUNDS).stream().skip(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
+        firm.send(quote(7, 3, 10) + "|9004=5|9005=1000");
+        run(50);
+        gateway(0).stop(false, Duration.ofMillis(100));
+        world.network().healAll();
+        stopPartition();
+
+        firm.logOn(1, "").expect("35=2");
+        firm.resend(firm.nextOut - 2);
+        await(cluster::isLive);
+        run(1000);
+        assertThat(firm.sync())
+                .extracting(message -> message.get(35) + " " + message.get(297) + " "
+                        + message.getOrDefault(58, "").replaceAll(" .*", ""))
+                .containsExactlyInAnyOrder("AI 0 applied", "AI 5 too_late", "b 0 ");
+    }
+
+    @Test
     void anOrderWhoseTimerIsOutOfReachIsRefusedAndTheSessionGoesOn() {
         ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "|9001=60000");
         firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");

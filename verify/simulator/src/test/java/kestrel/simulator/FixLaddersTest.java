@@ -3,12 +3,19 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A FIX session's ladders, beside its orders and those of other sessions. */
 class FixLaddersTest extends FixScene {
@@ -50,6 +57,69 @@ class FixLaddersTest extends FixScene {
         ann.send(massCancel("all")).sync();
 
         assertThat(labelsOf(1)).containsExactly("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLadderThatWasReplacedMeanwhileIsNoLongerTheSessions(boolean hadFilled) {
+        ann.send(quote(1, 1, 10)).sync();
+        bobSells(hadFilled ? 2 : 1, 10);
+        ann.sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y|9002=2").sync();
+        other.send(quote(2, 1, 11)).sync();
+        ann.sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y").sync();
+        run(500);
+
+        ann.send(massCancel("all")).sync();
+        bobSells(1, 11);
+
+        other.expectOnly("150=F|37=2.B.11");
+        ann.expectOnly();
+    }
+
+    @Test
+    void aLadderIsCountedAlthoughItsLevelsEndWhileTheyAreListed() {
+        String entries = LongStream.range(11, 31)
+                .mapToObj(price -> "|299=" + price + "|55=A|132=" + price + "|134=2")
+                .collect(Collectors.joining());
+        ann.send(quote(1, 1, 10).replace("304=1|295=1", "304=21|295=21") + entries)
+                .sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y|9002=2").sync();
+        ann.logOut();
+        ann.dial(0, "|141=Y");
+        for (long price = 30; price >= 10; price--) {
+            fromDesk(new Request().limit(BOB, price, 0, Side.SELL, TimeInForce.IOC, price, 2));
+        }
+        ann.sync();
+        other.send(buy("other", 1, 1, 5)).expect("150=0");
+
+        ann.send(massCancel("all")).sync();
+
+        assertThat(labelsOf(1)).containsExactly("other");
+    }
+
+    @Test
+    void aQuoteHasAStatusAndLeavesItsIdToAnOrder() {
+        ann.send(quote(7, 1, 10)).sync();
+
+        assertThat(ask(client -> client.fate(1, 7)).outcome()).isEqualTo(Outcome.APPLIED);
+        ann.send(buy("7", 1, 1, 5)).expectOnly("150=0");
+        assertThat(ann.send(quote(7, 1, 11)).sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=AI|297=5|58=too_late*"));
+    }
+
+    @Test
+    void aPullMayHaveTheIdOfARejectedQuote() {
+        ann.send(quote(1, 1, 10)).sync();
+        ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));
+
+        ann.send(quote(2, 1, 11)).send(pull(2, 1)).sync();
+
+        assertThat(labelsOf(1)).isEmpty();
     }
 
     @Test

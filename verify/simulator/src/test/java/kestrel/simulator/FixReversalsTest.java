@@ -1,14 +1,15 @@
 package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.PairState;
+
 import java.time.Duration;
 import java.util.stream.LongStream;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -20,8 +20,15 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param inUncross whether an uncross made the trade. The same holds for it
  */
 public record ReversedFill(
-        long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level, boolean inUncross)
- implements LaneEvent {
+        long timeMicros,
+        long account,
+        long pairSeq,
+        Fill fill,
+        OrderState order,
+        long bookedMicros,
+        boolean level,
+        boolean inUncross)
+        implements LaneEvent {
     static final int TYPE = 2;
 
     public static ReversedFill of(long timeMicros, ReverseTrade reversal, Side side) {
@@ -42,7 +49,14 @@ public record ReversedFill(
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
         boolean level = orders != null && (side == Side.BUY ? orders.buyIsLevel() : orders.sellIsLevel());
         return new ReversedFill(
-                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()), level, match.inUncross());
+                timeMicros,
+                received.receiver(),
+                match.pairSeq(),
+                fill,
+                order,
+                Stamp.micros(match.stamp()),
+                level,
+                match.inUncross());
     }
 
     static ReversedFill read(Decoder in) {
@@ -53,7 +67,8 @@ public record ReversedFill(
                 Fill.read(in).asReversed(),
                 OrderState.read(in),
                 0,
-                in.hasRemaining() && in.flag(), in.hasRemaining() && in.flag());
+                in.hasRemaining() && in.flag(),
+                in.hasRemaining() && in.flag());
     }
 
     @Override

@@ -106,7 +106,8 @@ public record ReverseTrade(
                                         trade.isLevel(Side.BUY),
                                         trade.isLevel(Side.SELL))
                                 : null,
-                        trade.timeMicros(stamp), trade.inUncross));
+                        trade.timeMicros(stamp),
+                        trade.inUncross));
     }
 
     public TradeId trade() {
@@ -150,7 +151,8 @@ public record ReverseTrade(
             long buyOrder,
             long sellOrder,
             @Nullable Orders orders,
-            long timeMicros, boolean inUncross) {
+            long timeMicros,
+            boolean inUncross) {
         /** Added to the taker's side. */
         private static final int ORDERS_FOLLOW = 2;
 
@@ -191,7 +193,8 @@ public record ReverseTrade(
                                     OrderState.read(in),
                                     (flags & BUY_IS_LEVEL) != 0,
                                     (flags & SELL_IS_LEVEL) != 0),
-                    (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint(), (flags & IN_UNCROSS) != 0);
+                    (flags & TIME_FOLLOWS) == 0 ? Stamp.micros(stamp) : in.varint(),
+                    (flags & IN_UNCROSS) != 0);
         }
 
         private Match withoutMarks() {

@@ -94,7 +94,8 @@ final class FateRead implements ReadQueues.Answer {
             return receipt.fate();
         }
         if (order == NONE) {
-            return Fate.UNKNOWN;
+            Receipt quote = read.ofRepeat() ? null : state.receipts.lookUpApart(read.account(), read.clientOrderId());
+            return quote == null ? Fate.UNKNOWN : quote.fate();
         }
         OpenOrder open = state.describe(order);
         Fate.State stage = state.isResting(order) ? Fate.State.OPEN : Fate.State.PENDING;

@@ -1,9 +1,9 @@
 package kestrel.funds.tables;
 
-import kestrel.protocol.OrderField;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;

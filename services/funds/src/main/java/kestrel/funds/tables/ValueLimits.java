@@ -1,8 +1,8 @@
 package kestrel.funds.tables;
 
-import kestrel.protocol.Rulebook;
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.ValueLimit;
 import kestrel.state.FillLimits;
 import kestrel.state.Memory;

@@ -1,5 +1,6 @@
 package kestrel.cli.input;
 
+import java.util.stream.IntStream;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -99,6 +100,13 @@ final class CsvInput {
 
     boolean hasColumn(int column) {
         return places[column] >= 0;
+    }
+
+    /** Whether the row has such a cell under a heading that is ignored. */
+    boolean ignoresCellLike(Pattern shape) {
+        return IntStream.range(0, layout.names().size())
+                .filter(place -> !header.all().contains(layout.names().get(place)))
+                .anyMatch(place -> shape.matcher(cellAt(place)).matches());
     }
 
     private String use(int column, Use use) {

@@ -1,5 +1,6 @@
 package kestrel.cli.input;
 
+import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import kestrel.client.Amount;
@@ -71,6 +72,7 @@ public final class OrderFile {
     private static final int ASKS = HEADER.column("asks");
     private static final int WINDOW = HEADER.column("window_ms");
     private static final int VALUE = HEADER.column("value");
+    private static final Pattern LEVELS = Pattern.compile("[0-9.,]+:[0-9.,]+( [0-9.,: ]*)?");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };
@@ -162,6 +164,8 @@ public final class OrderFile {
         if (!row.hasColumn(BIDS) && !row.hasColumn(ASKS)) {
             // Its levels may be under other headings, and it would pull the ladder.
             throw row.badValue(ACTION, "needs a column bids or asks; for a pull, leave them empty");
+        } else if (!(row.hasColumn(BIDS) && row.hasColumn(ASKS)) && row.ignoresCellLike(LEVELS)) {
+            throw row.badValue(ACTION, "has levels under another heading than bids or asks; give the file both of those");
         }
         LadderReader ladder = new LadderReader(markets, pair);
         readLevels(row, BIDS, Side.BUY, ladder);

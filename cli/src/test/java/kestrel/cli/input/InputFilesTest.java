@@ -305,7 +305,7 @@ class InputFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"bid,ask", "bids,Ask", "buys,sells"})
+    @ValueSource(strings = {"bid,ask", "bids,Ask", "buys,sells", "bids,offers"})
     void levelsUnderOtherHeadingsDoNotPullTheLadder(String headings) {
         assertThatThrownBy(() -> quotePlacesLevels(headings, "99:1,101:1"))
                 .isInstanceOf(CommandException.class)

@@ -3,12 +3,19 @@ package kestrel.fix;
 import static kestrel.protocol.TextIds.HASHED;
 import static kestrel.protocol.TextIds.WIDE;
 
+import java.util.regex.Pattern;
 import kestrel.fix.wire.Fields;
 import kestrel.protocol.TextIds;
 
 /** Turns text ids into the venue's numbers, the same way on every gateway. */
 public final class Ids {
+    private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
+
     private Ids() {}
+
+    static boolean namesLevel(CharSequence orderId) {
+        return LEVEL_NAME.matcher(orderId).matches();
+    }
 
     /** A positive number in its usual form stands for itself, so that the other doors know the order by it too. */
     static long of(String clOrdId) {

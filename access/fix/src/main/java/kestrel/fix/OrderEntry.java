@@ -290,10 +290,13 @@ final class OrderEntry {
         }
     }
 
-    /** An engine that has had no report yet puts anything in OrderID, so only another of the session's open orders is a conflict. */
+    /** An engine that has had no report yet puts anything in OrderID, so only a level or another of the session's open orders is a conflict. */
     private void requireOneTarget(Fields message, Ticket ticket) {
         long orderId = Fields.parse(message.asSent(FIX44Tags.OrderID));
-        if (orderId > 0 && orderId != ticket.target && store.orders.find(ticket.account, orderId) != NONE) {
+        boolean conflicts = orderId > 0
+                ? orderId != ticket.target && store.orders.find(ticket.account, orderId) != NONE
+                : message.has(FIX44Tags.OrderID) && Ids.namesLevel(message.asSent(FIX44Tags.OrderID));
+        if (conflicts) {
             throw new InvalidField(FIX44Tags.OrderID, InvalidField.Fault.VALUE);
         }
     }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import kestrel.client.AccountOrders;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -45,7 +44,6 @@ import org.jspecify.annotations.Nullable;
 final class StatusRequests {
     private static final int MAX_OPEN = 256;
     private static final int MAX_TRIES = 3;
-    private static final Pattern LEVEL_NAME = Pattern.compile("[0-9]+\\.[BS]\\.[0-9]+");
     private static final Duration DECISION_WAIT = Duration.ofSeconds(2);
 
     /** {@code events} is by order id, or by {@link Level}. */
@@ -110,7 +108,7 @@ final class StatusRequests {
         if (watches.size() >= MAX_OPEN) {
             throw new Denied(Reason.RESULTS_PENDING);
         }
-        if (single && LEVEL_NAME.matcher(message.asSent(FIX44Tags.OrderID)).matches()) {
+        if (single && Ids.namesLevel(message.asSent(FIX44Tags.OrderID))) {
             ticket.levelName = message.text(FIX44Tags.OrderID);
             ticket.symbol = message.text(FIX44Tags.Symbol);
             listOrders(ticket, done);

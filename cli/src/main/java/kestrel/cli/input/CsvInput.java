@@ -1,6 +1,5 @@
 package kestrel.cli.input;
 
-import java.util.stream.IntStream;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.cli.input.SecondReading.Use;
 import kestrel.client.Amount;
 import kestrel.client.Step;

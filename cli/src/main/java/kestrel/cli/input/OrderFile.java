@@ -1,8 +1,8 @@
 package kestrel.cli.input;
 
-import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import kestrel.client.Amount;
 import kestrel.client.LadderReader;
 import kestrel.client.Markets;
@@ -165,7 +165,8 @@ public final class OrderFile {
             // Its levels may be under other headings, and it would pull the ladder.
             throw row.badValue(ACTION, "needs a column bids or asks; for a pull, leave them empty");
         } else if (!(row.hasColumn(BIDS) && row.hasColumn(ASKS)) && row.ignoresCellLike(LEVELS)) {
-            throw row.badValue(ACTION, "has levels under another heading than bids or asks; give the file both of those");
+            throw row.badValue(
+                    ACTION, "has levels under another heading than bids or asks; give the file both of those");
         }
         LadderReader ladder = new LadderReader(markets, pair);
         readLevels(row, BIDS, Side.BUY, ladder);

@@ -193,6 +193,16 @@ class FixLaddersTest extends FixScene {
     }
 
     @Test
+    void aCancelOrReplaceOfALevelSparesTheOrderWithItsId() {
+        ann.send(buy("9", 1, 1, 5)).send(quote(9, 1, 10)).sync();
+
+        ann.send(cancel("c", "9", 1) + "|37=9.B.10").expectOnly("35=3|371=37");
+        ann.send(replace("r", "9", 1, "8") + "|37=9.B.10").expectOnly("35=3|371=37");
+
+        assertThat(labelsOf(1)).hasSize(2);
+    }
+
+    @Test
     void aLevelsTradeCancelIsNotAboutTheOrderWithItsId() {
         ann.send(buy("9", 1, 50, 5)).expect("150=0");
         bobSells(20, 5);
@@ -225,6 +235,8 @@ class FixLaddersTest extends FixScene {
         ann.send(quote(1, 1, 10).replace("304=1", "304=2")).expectOnly("35=3|371=304");
         ann.send(buy("a", 1, 1, 5) + "|9004=2|9005=1000").expectOnly("35=3|371=9004");
         ann.send(massCancel("all") + "|9002=1").expectOnly("35=3|371=9002");
+        ann.send(cancel("c", "a", 1) + "|9001=500").expectOnly("35=3|371=9001");
+        ann.send("35=H|11=a|1=1|55=A|54=1|9004=2").expectOnly("35=3|371=9004");
 
         assertThat(labelsOf(1)).isEmpty();
     }

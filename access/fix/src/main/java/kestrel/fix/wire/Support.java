@@ -165,7 +165,7 @@ public final class Support {
         switch (message.type()) {
             case FIX44MsgTypes.NewOrderSingle, FIX44MsgTypes.OrderCancelReplaceRequest -> ORDER.checkAll(message);
             // An id names the order, and what an engine repeats of its terms changes nothing. A condition would.
-            case FIX44MsgTypes.OrderCancelRequest -> forbid(message, FIX44Tags.OrigOrdModTime);
+            case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderStatusRequest -> checkOnlyNames(message);
             case FIX44MsgTypes.MassQuote, FIX44MsgTypes.QuoteCancel -> QUOTES.checkAll(message);
             case FIX44MsgTypes.OrderMassCancelRequest -> {
                 MASS_CANCEL.checkAll(message);
@@ -189,9 +189,12 @@ public final class Support {
         return symbol.equals(NO_SYMBOL) ? "" : symbol;
     }
 
-    private static void forbid(Fields message, int tag) {
-        if (message.has(tag)) {
-            throw new InvalidField(tag, Fault.VALUE);
+    private static void checkOnlyNames(Fields message) {
+        for (int index = 0; index < message.count(); index++) {
+            int tag = message.tagAt(index);
+            if (tag == FIX44Tags.OrigOrdModTime || Kestrel.isMisplaced(tag, FIX44MsgTypes.NewOrderSingle)) {
+                throw new InvalidField(tag, Fault.VALUE);
+            }
         }
     }
 

@@ -81,6 +81,15 @@ final class Calls {
             return call instanceof Call.Transfers || call instanceof Call.SessionTransfers;
         }
 
+        int transferRows() {
+            return switch (call) {
+                case Call.Transfers chunk -> chunk.rows().size();
+                case Call.SessionTransfers(long _, Call.Transfers chunk) ->
+                    chunk.rows().size();
+                default -> 0;
+            };
+        }
+
         long place() {
             return isUrgent() ? Long.MIN_VALUE + id : id;
         }
@@ -257,21 +266,15 @@ final class Calls {
             remove(call).complete(reply);
         } else if (reason == Reason.VENUE_HALTED) {
             // It lasts until a person acts, so the caller should hear at once.
-            remove(call)
-                    .completeExceptionally(
-                            new ClientException(reason, "withdrawals are off until an operator opens the venue"));
+            refuse(call, reason, "withdrawals are off until an operator opens the venue");
         } else if (reason == Reason.AT_CAPACITY && call.isTransfer()) {
             // So does this, since accounts and balances are never closed.
-            remove(call)
-                    .completeExceptionally(new ClientException(
-                            reason, "funds has no room for another account or balance until it gets more memory"));
+            refuse(call, reason, "funds has no room for another account or balance until it gets more memory");
         } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.Timer) {
             // And this, until another timer ends.
-            remove(call).completeExceptionally(new ClientException(reason, "there is no room for another timer"));
+            refuse(call, reason, "there is no room for another timer");
         } else if (reason == Reason.RATE_LIMITED && !call.waitsForRate) {
-            remove(call)
-                    .completeExceptionally(
-                            new ClientException(reason, "the key's rate allows no start of a timer now"));
+            refuse(call, reason, "the key's rate allows no start of a timer now");
         } else if (reason == Reason.RESULTS_PENDING
                 && refusesStuckReads
                 && call.readsAccount()
@@ -386,9 +389,14 @@ final class Calls {
         }
     }
 
+    /** Funds refuses a chunk of transfers at one of its rows, and may have booked those before. */
+    private void refuse(Open call, Reason reason, String detail) {
+        fail(call, new ClientException(reason, detail), call.transferRows() > 1 ? 0 : 1);
+    }
+
     /** The cause says that so many of the call's copies had no effect. */
     private void fail(Open call, ClientException cause, int copiesCovered) {
-        boolean mayHaveActed = call.hasEffect() && call.copiesSent > copiesCovered;
+        boolean mayHaveActed = call.hasEffect() && call.copiesSent > copiesCovered && !cause.holdsForEveryCopy();
         remove(call).completeExceptionally(mayHaveActed ? ClientException.afterEffect(cause) : cause);
     }
 

@@ -16,33 +16,45 @@ public final class ClientException extends RuntimeException {
 
     private final String code;
     private final @Nullable Reason reason;
+    private final boolean inDoubt;
 
     ClientException(String code, String detail) {
-        this(code, null, detail);
+        this(code, null, code + ": " + detail, code.equals(TIMED_OUT) || code.equals(UNKNOWN));
     }
 
     ClientException(Reason reason, String detail) {
-        this(Words.of(reason), reason, detail);
+        this(Words.of(reason), reason, Words.of(reason) + ": " + detail, false);
     }
 
-    private ClientException(String code, @Nullable Reason reason, String detail) {
-        super(code + ": " + detail);
+    private ClientException(String code, @Nullable Reason reason, String message, boolean inDoubt) {
+        super(message);
         this.code = code;
         this.reason = reason;
+        this.inDoubt = inDoubt;
     }
 
     /**
-     * The failure of a call that may have acted all the same. What stopped the client or turned the last copy down says
-     * nothing of an earlier copy. A refusal stands, as it already asks for the call to be made again.
+     * The failure of a call that may have acted all the same. What stopped the client or its key would pass for "no effect",
+     * and so becomes {@code unknown}. Any other reason stays, since it says what the next try must wait for.
      */
     static Throwable afterEffect(Throwable thrown) {
         Throwable cause =
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
-        return cause instanceof ClientException failure
-                        && !failure.inDoubt()
-                        && (failure.reason == null || failure.reason == Reason.FORBIDDEN)
+        if (!(cause instanceof ClientException failure) || failure.inDoubt) {
+            return cause;
+        }
+        return failure.reason == null || failure.reason == Reason.FORBIDDEN
                 ? new ClientException(UNKNOWN, "it may have taken effect before this: " + failure.getMessage())
-                : cause;
+                : new ClientException(
+                        failure.code,
+                        failure.reason,
+                        failure.getMessage() + "; some of it may have taken effect",
+                        true);
+    }
+
+    /** Whether the venue gives every copy of the call this answer, whenever it comes. */
+    boolean holdsForEveryCopy() {
+        return reason != null && !reason.retryable() && reason != Reason.FORBIDDEN;
     }
 
     /** A word such as {@code bad_key}, {@code cursor_expired}, {@code timed_out} or {@code off_tick}. */
@@ -55,9 +67,12 @@ public final class ClientException extends RuntimeException {
         return code.equals(TIMED_OUT);
     }
 
-    /** The call may or may not have taken effect: it timed out, or its client or key ended once it had been sent. */
+    /**
+     * The call, or a part of it, may or may not have taken effect: it timed out, its client or key ended once it had been
+     * sent, or the venue turned down only a later copy or a later row.
+     */
     public boolean inDoubt() {
-        return timedOut() || code.equals(UNKNOWN);
+        return inDoubt;
     }
 
     /** The venue would not take an operator's action, which had no effect. */

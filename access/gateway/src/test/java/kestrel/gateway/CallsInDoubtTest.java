@@ -3,6 +3,7 @@ package kestrel.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.client.ClientException;
@@ -11,6 +12,8 @@ import kestrel.client.TransferBatch;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call fails with a cause that means "no effect" only if none of its copies can have had any. */
 class CallsInDoubtTest {
@@ -49,6 +52,51 @@ class CallsInDoubtTest {
                 List.of(new Call.Transfers.Row(1, 0, 1), new Call.Transfers.Row(2, 0, 1));
 
         assertInDoubt(bank.client.transfer(new TransferBatch("file", inBothPartitions), _ -> {}));
+    }
+
+    /** Funds refuses a chunk at the first row that it cannot decide, and keeps those before. */
+    @ParameterizedTest
+    @CsvSource({
+        "VENUE_HALTED, 1, false",
+        "VENUE_HALTED, 2, true",
+        "AT_CAPACITY, 1, false",
+        "AT_CAPACITY, 2, true",
+        "BATCH_MISMATCH, 2, false"
+    })
+    void aChunkThatCanHaveStoppedHalfwayIsInDoubtAndKeepsItsReason(Reason reason, int rows, boolean inDoubt) {
+        rig.venue.chunksAllowed = 0;
+        rig.venue.chunkFailure = reason;
+        var batch = new TransferBatch("file", Collections.nCopies(rows, new Call.Transfers.Row(2, 0, 1)));
+        ClientException failure = failureOf(bank.client.transfer(batch, _ -> {}));
+
+        assertThat(failure.reason()).isEqualTo(reason);
+        assertThat(failure.inDoubt()).isEqualTo(inDoubt);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"VENUE_HALTED", "AT_CAPACITY", "OVERFLOW"})
+    void soIsABatchThatFailsAfterItsFirstChunk(Reason reason) {
+        rig.venue.chunksAllowed = 1;
+        rig.venue.chunkFailure = reason;
+        List<Call.Transfers.Row> inBothPartitions =
+                List.of(new Call.Transfers.Row(1, 0, 1), new Call.Transfers.Row(2, 0, 1));
+        ClientException failure = failureOf(bank.client.transfer(new TransferBatch("file", inBothPartitions), _ -> {}));
+
+        assertThat(rig.venue.moved).hasSize(1);
+        assertThat(failure.reason()).isEqualTo(reason);
+        assertThat(failure.inDoubt()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"VENUE_HALTED, true", "BATCH_MISMATCH, false"})
+    void onlyAFinalReasonHoldsForEveryCopy(Reason reason, boolean inDoubt) {
+        CompletableFuture<?> deposit = depositWithoutReply();
+        rig.venue.chunksAllowed = 0;
+        rig.venue.chunkFailure = reason;
+        rig.backends[0].changeLeader();
+        rig.backends[0].repliesHeld = false;
+
+        assertThat(failureOf(deposit).inDoubt()).isEqualTo(inDoubt);
     }
 
     @Test

@@ -83,9 +83,10 @@ final class FakeVenue {
     int messages;
     int hangups;
     int callsToRefuse;
-    /** So many chunks of transfers are taken, and later ones are forbidden. */
+    /** So many chunks of transfers are taken, and later ones fail with {@link #chunkFailure}. */
     int chunksAllowed = Integer.MAX_VALUE;
 
+    Reason chunkFailure = Reason.FORBIDDEN;
     long lastAllowedAccount = Long.MAX_VALUE;
 
     final List<AccountCall.Timer> timerCalls = new ArrayList<>();
@@ -221,7 +222,7 @@ final class FakeVenue {
 
     private Reply transfer(int partition, Call.Transfers chunk) {
         if (chunksAllowed-- <= 0) {
-            return new Reply.Failed(chunk.callId(), Reason.FORBIDDEN);
+            return new Reply.Failed(chunk.callId(), chunkFailure);
         }
         if (chunk.firstRow() > nextTransferRow[partition]) {
             return new Reply.Failed(chunk.callId(), Reason.OVERLOADED);

@@ -109,6 +109,13 @@ byte ghostLog;
 byte ghostTerm;
 bool forgot[3];
 
+/* PairLease: whether the old machine's last commit is still recent, and whether its successor has yet to recover. */
+bool ghostHoldsLease;
+bool isSuccessor[3];
+
+/* Who is out, and has recovered on one answer. */
+bool onOneWord[3];
+
 byte restarts;
 byte badDisks;
 byte changes;
@@ -169,7 +176,7 @@ inline settle() {
                 :: else
                 fi;
                 if
-                :: recovered(j) && term[j] == i && tailTerm(x) == i -> acked[y * 3 + j] = acked[y * 3 + j] | x
+                :: recovered(j) && !forgot[j] && term[j] == i && tailTerm(x) == i -> acked[y * 3 + j] = acked[y * 3 + j] | x
                 :: else
                 fi
             :: else
@@ -191,6 +198,9 @@ inline settle() {
         :: tailTerm(x) == i -> commit(x, i)
         :: else
         fi
+    }
+    for (j : 0 .. 2) {
+        onOneWord[j] = onOneWord[j] && !(recovered(j) && counts(tailMembership(log[j]), j))
     }
     forgetWhatIsSpent();
     /* A learner never has to drop an entry. */
@@ -216,7 +226,7 @@ inline forgetAnswer(m) {
 }
 
 /* Election: a candidate asks for term t, and one voter agrees. */
-#define canElect(c, v, t) (t <= TERMS && recovered(c) && recovered(v) && t > term[c] \
+#define canElect(c, v, t) (t <= TERMS && recovered(c) && recovered(v) && !forgot[c] && !forgot[v] && t > term[c] \
     && (t > term[v] || (t == term[v] && (vote[v] == NOBODY || vote[v] == c))) && counts(tailMembership(log[c]), c) \
     && counts(tailMembership(log[c]), v) && !isAfter(log[v], log[c]))
 
@@ -297,7 +307,7 @@ inline merge(m, source) {
 #endif
 }
 
-#define canFollow(m, t) (t <= TERMS && connected[feed(t, m)] && role[m] != ASKING && term[m] <= t \
+#define canFollow(m, t) (t <= TERMS && connected[feed(t, m)] && role[m] != ASKING && !forgot[m] && term[m] <= t \
     && (term[m] < t || !isPrefix(sentLog[t], log[m])))
 
 /* Consensus.onAppend: first a later term, then entries. */
@@ -345,6 +355,7 @@ inline restart(m) {
     forgetAnswer(m);
     log[m] = disk[m];
     target[m] = 0;
+    onOneWord[m] = false;
 #ifdef VOTE_AFTER_RESTART
     role[m] = FOLLOWING;
 #else
@@ -363,13 +374,6 @@ inline restart(m) {
 }
 
 /* The disk holds any log that the member could ever have had, or none, and its term file is gone. */
-#ifdef IMAGE_FROM_THE_OUTAGE
-#define isBeyondDesign(m, e) false
-#else
-/* With the old machine, that disk is all of a group that once went on by itself: see journal/replaced-machines.md. */
-#define isBeyondDesign(m, e) (ghost != NOBODY && ghost != m && !counts(tailMembership(ghostLog), third(m, ghost)) \
-    && !counts(entryMembership[e], third(m, ghost)))
-#endif
 #define canSpoil(m, e) (restarts < RESTARTS && badDisks < BAD_DISKS && (bad == NOBODY || bad == m) \
     && e <= entries && entryTerm[e] <= term[m])
 
@@ -391,6 +395,8 @@ inline replace(m) {
     ghost = m;
     ghostLog = log[m];
     ghostTerm = term[m];
+    ghostHoldsLease = true;
+    isSuccessor[m] = true;
     spoil(m, 0);
     restarts = 0;
     badDisks = 0
@@ -420,11 +426,26 @@ inline fence(m, p) {
 #define learnsOfMove(m, p) (forgot[m] && p != ghost)
 #endif
 
+/* Consensus.followOwnMove. Moves are told first on every link, so this comes before any other dealings with the true members. */
+inline hearOfMove(m) {
+    printf("step: %d hears of the move\n", m);
+    forgot[m] = false;
+    forgetAnswer(m);
+#ifndef ONE_WORD_LASTS
+    role[m] = (onOneWord[m] -> ASKING : role[m]);
+    target[m] = (onOneWord[m] -> 0 : target[m]);
+#endif
+    onOneWord[m] = false
+}
+
 inline hearFirst(m, p) {
     printf("step: %d hears from %d\n", m, p);
     fence(m, p);
     forgetAnswer(m);
-    forgot[m] = forgot[m] && !learnsOfMove(m, p);
+    if
+    :: learnsOfMove(m, p) -> hearOfMove(m)
+    :: else
+    fi;
     heardFrom[m] = p;
     y = logOf(m, p);
     heardLog[m] = (isAfter(y, log[m]) -> y : 0);
@@ -450,20 +471,33 @@ inline adopt(m, p) {
 
 #define heardOther(m, p) (heardFrom[m] == third(m, p) && !otherRestarted[m] && !learnsOfMove(m, p))
 #define theirPhase(m, p) tailMembership(logOf(m, p))
-#ifdef OUT_BY_ONE_LOG
-#define countsInSomeLog(m, p) false
+#ifdef LEASE_LASTS
+#define holdsLease(m, p) (!isSuccessor[m])
 #else
-#define countsInSomeLog(m, p) (counts(tailMembership(log[m]), third(m, p)) || counts(theirPhase(m, p), third(m, p)))
+#define holdsLease(m, p) (!isSuccessor[m] && (!isGhost(m, p) || ghostHoldsLease))
 #endif
-#define otherIsOut(m, p) (heardFrom[m] == NOBODY && !countsInSomeLog(m, p) && !learnsOfMove(m, p) && \
+#define wasPair(m, p) (!counts(tailMembership(log[p]), third(m, p)))
+#ifdef SUCCESSOR_HURRIES
+#define awaitsLease(m) false
+#else
+#define awaitsLease(m) (isSuccessor[m] && ghostHoldsLease && (wasPair(m, (m + 1) % 3) || wasPair(m, (m + 2) % 3)))
+#endif
+#define otherIsOut(m, p) (heardFrom[m] == NOBODY && holdsLease(m, p) && !learnsOfMove(m, p) && \
     isOut((isAfter(logOf(m, p), log[m]) -> theirPhase(m, p) : tailMembership(log[m])), third(m, p)))
+#ifdef FOLLOWER_VOUCHES
+#define mayVouch(p) recovered(p)
+#else
+#define mayVouch(p) (role[p] == LEADING)
+#endif
 #ifdef KEEPER_VOUCHES
 #define vouches(m, p) (heardFrom[m] == NOBODY && (recovered(p) || isGhost(m, p)) && p == (m + 1) % 3 && !learnsOfMove(m, p) \
     && theirPhase(m, p) == membership(MAINTENANCE, m))
 #else
-#define vouches(m, p) (heardFrom[m] == NOBODY && !forgot[m] && recovered(p) && isOut(theirPhase(m, p), m))
+#define vouches(m, p) (heardFrom[m] == NOBODY && !learnsOfMove(m, p) && (mayVouch(p) || isGhost(m, p)) && isOut(theirPhase(m, p), m) \
+    && (!isGhost(m, p) || isAfter(ghostLog, log[m]) || isOut(tailMembership(log[m]), m)))
 #endif
-#define canPull(m, p) (role[m] == CATCHING_UP && isAfter(logOf(m, p), log[m]) && tailTerm(logOf(m, p)) <= term[m])
+
+#define canPull(m, p) (role[m] == CATCHING_UP && !learnsOfMove(m, p) && isAfter(logOf(m, p), log[m]) && tailTerm(logOf(m, p)) <= term[m])
 
 /* Recovery.isDone. Only then may another disk go bad. */
 #define isDone(m) (role[m] == CATCHING_UP && heardFrom[m] == NOBODY && !isAfter(target[m], log[m]) && durableEnough(m))
@@ -472,10 +506,11 @@ inline adopt(m, p) {
 inline finishRecovery(m) {
     printf("step: %d has recovered with log %d\n", m, log[m]);
     /* It could now make a majority with the old machine, which has no steps of its own here. */
-    assert(!forgot[m] || isPrefix(committed, log[m]));
+    assert(!forgot[m] || isPrefix(committed, log[m]) || (isOut(tailMembership(log[m]), m) && isOut(tailMembership(ghostLog), m)));
+    isSuccessor[m] = false;
     role[m] = FOLLOWING;
     target[m] = 0;
-    bad = (bad == m -> NOBODY : bad)
+    bad = (bad == m && !forgot[m] -> NOBODY : bad)
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; skip }
@@ -489,10 +524,11 @@ inline finishRecovery(m) {
     WITH_PHASE(m, p, ALL) WITH_PHASE(m, p, LEAVING) WITH_PHASE(m, p, OUT) WITH_PHASE(m, p, JOINING) WITH_PHASE(m, p, MAINTENANCE) \
     STEP(canHandOver(m), handOver(m, p)) \
     STEP(!recovered(m), hearFirst(m, p)) \
-    STEP(!recovered(m) && (heardOther(m, p) || otherIsOut(m, p) || vouches(m, p)), adopt(m, p)) \
+    STEP(!recovered(m) && ((heardOther(m, p) && !awaitsLease(m)) || otherIsOut(m, p)), adopt(m, p)) \
+    STEP(!recovered(m) && vouches(m, p), onOneWord[m] = forgot[m]; adopt(m, p)) \
     STEP(canPull(m, p), pull(m, p))
 #define WITH_TERM(m, t) STEP(canFollow(m, t), follow(m, t))
-#define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e) && !isBeyondDesign(m, e), spoil(m, entryLog[e]))
+#define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e), spoil(m, entryLog[e]))
 
 active [3] proctype member() {
     byte next = (_pid + 1) % 3;
@@ -526,6 +562,8 @@ active [3] proctype member() {
         STEP(restarts < RESTARTS, restart(_pid))
         STEP(canSpoil(_pid, 0), spoil(_pid, 0))
         STEP(canReplace(_pid), replace(_pid))
+        STEP(ghost == _pid && ghostHoldsLease, printf("step: the old machine's lease ends\n"); ghostHoldsLease = false)
+        STEP(forgot[_pid] && role[_pid] != ASKING, hearOfMove(_pid))
         WITH_OLD_LOG(_pid, 0) WITH_OLD_LOG(_pid, 1) WITH_OLD_LOG(_pid, 2) WITH_OLD_LOG(_pid, 3)
         WITH_OLD_LOG(_pid, 4) WITH_OLD_LOG(_pid, 5) WITH_OLD_LOG(_pid, 6)
         fi;

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.protocol.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,7 +113,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 entriesWanted = Math.max(0, entriesWanted - 1);
                 Encoder batch =
                         new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());
-                log().append(log().lastStamp() + 1, new Decoder().wrap(batch));
+                log().append(Stamp.next(log().lastStamp(), host.platform().wallMicros(), 0), new Decoder().wrap(batch));
             }
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log().log.flush();

@@ -1,5 +1,12 @@
 package kestrel.replication;
 
+import java.util.Optional;
+import java.time.Duration;
+import java.util.stream.Stream;
+import kestrel.log.Folder;
+import kestrel.log.RecordFile;
+import kestrel.protocol.Encoder;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -66,10 +73,74 @@ class ReplacedMachineTest {
         trio.await(() -> trio.phaseAt("c") == Membership.Phase.OUT);
         cut("c", "a", "b", "d");
         trio.start("b");
-        replace();
+        replaceWithAMemberOut();
         Cursor committed = trio.commit();
 
         assertWaitsBesideTheOldMachine(restarted, disk, old);
+        trio.assertGoesOnFrom(committed);
+    }
+
+    /** The two then have the very files of two members that restart while the third is out. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itMakesNoSecondVenueWithAnImageFromItsLastMoment(boolean reboots) {
+        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+        replaceWithAMemberOut();
+        Cursor committed = trio.commit();
+        if (reboots) {
+            restart("c", Disk.INTACT, old);
+        }
+
+        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,-30", "c,-30", "a,3600", "b,3600", "d,3600", "d,-3600"})
+    void norIfOneClockIsWrong(String machine, int seconds) {
+        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+        trio.host(machine).jumpWallClock(Duration.ofSeconds(seconds));
+        replaceWithAMemberOut();
+        Cursor committed = trio.commit();
+
+        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+        trio.assertGoesOnFrom(committed);
+    }
+
+    @Test
+    void aSuccessorThatHasCountedRestartsWithoutAMemberThatIsOut() {
+        trio.host("c").cutPower();
+        replace();
+        trio.host("b").cutPower();
+        trio.runSeconds(100);
+        List.of("a", "d").forEach(name -> trio.host(name).cutPower());
+        trio.runSeconds(20);
+        trio.start("a");
+        trio.start("c", "d", movedFile());
+
+        trio.commit();
+    }
+
+    @Test
+    void membersOfAnEarlierReleaseRecoverAgainOnceTheirStateTellsOfTheMove() {
+        trio.host("c").cutPower();
+        replace();
+        Cursor committed = trio.commit();
+        List.of("a", "b", "d").forEach(name -> trio.host(name).cutPower());
+        trio.start("c").stopServing();
+        for (String name : List.of("a", "b")) {
+            Folder data = new Folder(trio.host(name).disk(), "", Trio.SPEC.id());
+            data.disk().delete(data.file("relocations"));
+            RecordFile.replace(data, "term", new Encoder().varint(trio.member(name).group.term()).signed(-1));
+            trio.start(name).stopServing();
+        }
+        trio.await(() -> trio.member("a").hasRecovered() && trio.member("b").hasRecovered());
+
+        trio.host("a").post(() -> trio.member("a").leaders.offer(1, venue));
+        trio.runSeconds(5);
+        assertThat(List.of("a", "b")).noneMatch(name -> trio.member(name).hasRecovered());
+
+        trio.start("c", "d", movedFile());
         trio.assertGoesOnFrom(committed);
     }
 
@@ -96,17 +167,13 @@ class ReplacedMachineTest {
     @Test
     void aMemberThatItHasToldThatItIsOutRecoversAgainBeforeItVotes() {
         trio.host("b").cutPower();
-        SimDisk.Image old = trio.host("b").disk().image();
-        trio.await(() -> trio.phaseAt("c") == Membership.Phase.OUT);
-        cut("c", "a", "b", "d");
-        trio.start("b");
-        replace();
-        trio.host("d").cutPower();
-        trio.world.network().healAll();
+        trio.runSeconds(5);
+        trio.host("a").post(() -> trio.member("a").consensus.handOver("c"::equals, trio.member("a").group.host.platform().nanos()));
+        trio.await(() -> trio.leader().equals(Optional.of("c")));
         cut("a", "b", "c");
-        restart("b", Disk.OLD, old);
-        trio.await(trio.member("b")::hasRecovered);
+        trio.await(trio.start("b")::hasRecovered);
 
+        move("d");
         trio.world.network().healAll();
         trio.runSeconds(10);
         assertThat(trio.member("b").hasRecovered()).isFalse();
@@ -156,15 +223,27 @@ class ReplacedMachineTest {
         cut(name, third, "d");
         restart(name, disk, old);
         trio.runSeconds(10);
-        assertThat(!trio.member(name).hasRecovered() || isOut(name)).isTrue();
+        assertThat(trio.member(name).hasRecovered()).isFalse();
 
         trio.world.network().healAll();
         trio.await(() -> trio.member(name).hasRecovered() && !trio.member("c").hasRecovered());
     }
 
-    private boolean isOut(String name) {
-        Member member = trio.member(name);
-        return !Membership.of(member.log().tail().epoch()).counts(member.group.self);
+    private SimDisk.Image imageAsItIsCutOffWithAMemberOut() {
+        trio.host("b").cutPower();
+        trio.runSeconds(5);
+        trio.commit();
+        cut("c", "a", "b", "d");
+        trio.start("b");
+        return trio.host("a").disk().image();
+    }
+
+    /** Returns as soon as the successor counts, which leaves the old machine's last commit as fresh as it can be. */
+    private void replaceWithAMemberOut() {
+        move("d");
+        Member successor = trio.start("c", "d", movedFile());
+        assertThat(trio.world.runUntil(successor::hasRecovered, Duration.ofSeconds(35))).isTrue();
+        trio.await(() -> Stream.of("a", "b", "d").allMatch(name -> trio.phaseAt(name) == Membership.Phase.ALL));
     }
 
     private void replace() {

@@ -25,6 +25,9 @@ final class MemberDrill {
     private static final Duration BLINK = Duration.ofMillis(20);
     private static final Duration WHILE = Duration.ofSeconds(2);
 
+    /** If another member is out, a successor waits until the old machine's last commit is too old to restart on. */
+    private static final Duration SUCCESSORS_WAIT = Duration.ofSeconds(33);
+
     private final World world;
     private final Cluster cluster;
     private final BiConsumer<String, BooleanSupplier> await;
@@ -45,9 +48,11 @@ final class MemberDrill {
         Machine restarted = survivors.getFirst();
         SimDisk.Image image = restarted.host.disk().image();
 
-        boolean inMaintenance = random.nextInt(4) == 0;
-        boolean oneIsAway = inMaintenance || random.nextInt(3) > 0;
-        Machine away = inMaintenance ? restarted : survivors.getLast();
+        // Half of the seeds draw from all combinations, and the rest from those in which the old machine can fool a disk.
+        boolean aimed = random.nextBoolean();
+        boolean inMaintenance = random.nextInt(aimed ? 4 : 3) == 0;
+        boolean oneIsAway = (aimed && inMaintenance) || random.nextInt(3) > 0;
+        Machine away = !aimed ? Dice.pick(random, survivors) : inMaintenance ? restarted : survivors.getLast();
         if (inMaintenance) {
             Operator.askLeaveToStop(world, cluster, away, WHILE, () -> {});
             world.runFor(WHILE.dividedBy(2));
@@ -58,8 +63,14 @@ final class MemberDrill {
             world.runFor(outage);
         }
         cutOff(List.of(old));
+        if (random.nextBoolean()) {
+            image = restarted.host.disk().image();
+        }
         Machine successor = replace(old, survivors);
         cutOff(List.of(old));
+        for (long left = SUCCESSORS_WAIT.dividedBy(BLINK); left > 0 && !cluster.isLive(); left--) {
+            world.runFor(BLINK);
+        }
         await.accept("the successor to count", cluster::isLive);
         await.accept(
                 "all three to be whole",
@@ -69,7 +80,7 @@ final class MemberDrill {
                                 .filter(ServiceStatus::whole)
                                 .isPresent()));
 
-        if (oneIsAway) {
+        if (aimed ? oneIsAway : random.nextBoolean()) {
             world.network().healAll();
             cutOff(List.of(old, restarted));
         } else {

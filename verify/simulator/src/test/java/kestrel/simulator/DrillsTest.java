@@ -20,7 +20,7 @@ class DrillsTest {
 
     @Test
     void aReplacedMachineNeverCountsAndStops() {
-        play(Drill.REPLACED_MEMBER, 2 * SEEDS);
+        play(Drill.REPLACED_MEMBER, 4 * SEEDS);
     }
 
     private static void play(Drill drill, int seeds) {

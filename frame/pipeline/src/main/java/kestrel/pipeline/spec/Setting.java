@@ -8,7 +8,7 @@ public enum Setting {
     LINK_TIMEOUT_MS(3000, 100),
     /** Absence after which a funds member is marked out, so that the other two can restart without it. */
     MARK_OUT_MS(3000, 10),
-    /** The same, for a member that was given leave to stop. Until then it can rejoin although one other is lost. */
+    /** The same, for a member that was given leave to stop. */
     MAINTENANCE_MS(300_000, 10),
     /** A process is sick if others wait for it twice as long as for its peers, and this much more. */
     SLOW_MARGIN_MS(15, 1),

@@ -185,7 +185,7 @@ public final class Consensus {
     public void found() {
         followOwnMove();
         recovery = null;
-        group.setRefilling(false);
+        group.onRecovered();
         observe(Objects.requireNonNull(log).tail().term());
     }
 
@@ -224,7 +224,7 @@ public final class Consensus {
             deadline = recovery.step(nowNanos, current, () -> follower != null);
             if (recovery.isDone(current)) {
                 recovery = null;
-                group.setRefilling(false);
+                group.onRecovered();
                 // A leader that is there gets a moment to show itself.
                 election.standDown(nowNanos + group.heartbeatNanos());
                 group.note("recovered in term " + group.term() + ", with the log at " + current.log.end());
@@ -252,7 +252,8 @@ public final class Consensus {
 
     /**
      * Another machine has had this member's name, and may have voted and synced under it. So this one is as good as an old disk.
-     * Nobody answers it, unless the name comes back to it. And after any move, a single word may have been a replaced machine's.
+     * Nobody answers it, unless the name comes back to it. And after any move, a single word may have been a replaced machine's,
+     * as may any word to a member that had no moves on its disk.
      */
     private void followOwnMove() {
         List<Incarnation> before = incarnations;
@@ -260,12 +261,14 @@ public final class Consensus {
         if (recovery == null && log != null && group.restsOnOneWord) {
             group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
         }
-        if (group.restsOnOneWord
+        if (group.restsOnOneWord || group.mayLackMoves()
                 ? !incarnations.equals(before)
                 : !incarnations.get(group.self).equals(before.get(group.self))) {
             stepDown("it has been replaced");
             follower = null;
             recovery = Recovery.afterStart(group, store);
+        } else if (group.mayLackMoves() && isCurrent()) {
+            group.onToldOfAllMoves();
         }
     }
 
@@ -302,9 +305,9 @@ public final class Consensus {
             new Recovery.Standing(
                             group.term(),
                             tail,
-                            log == null ? 0 : log.allCountedTo(),
+                            PairLease.Times.of(group, log),
                             group.isRefilling() || tail.position() == 0,
-                            recovery == null,
+                            leader != null,
                             group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();

@@ -53,6 +53,10 @@ public final class Group {
     private long term;
     private int votedFor = NOBODY;
     private boolean refilling;
+    /** How often this member had moved when it last recovered on this disk. */
+    private long recoveredAs;
+
+    private boolean mayLackMoves;
     private Whereabouts whereabouts = Whereabouts.NONE;
     private List<Whereabouts.Incarnation> incarnations = List.of();
 
@@ -79,8 +83,11 @@ public final class Group {
         if (saved != null) {
             term = saved.varint();
             votedFor = (int) saved.signed();
-            // Earlier releases kept it here.
-            if (saved.hasRemaining() && saved.flag()) {
+            // Earlier releases kept it here, and nothing after it.
+            boolean wasRefilling = saved.hasRemaining() && saved.flag();
+            mayLackMoves = !saved.hasRemaining() || saved.flag();
+            recoveredAs = saved.hasRemaining() ? saved.varint() : 0;
+            if (wasRefilling) {
                 setRefilling(true);
                 record(term, votedFor);
             }
@@ -111,6 +118,31 @@ public final class Group {
             }
             logFolder.sync();
         }
+    }
+
+    /** Whether this machine has taken another's place, and has yet to recover in it. */
+    boolean isSuccessor() {
+        return incarnations().get(self).number() != recoveredAs;
+    }
+
+    /** Blocks until it is durable. */
+    void onRecovered() {
+        setRefilling(false);
+        if (isSuccessor()) {
+            recoveredAs = incarnations().get(self).number();
+            record(term, votedFor);
+        }
+    }
+
+    /** Earlier releases kept logged moves only in the state, which loads later than a member recovers. */
+    boolean mayLackMoves() {
+        return mayLackMoves;
+    }
+
+    /** A leader has loaded its state, and tells the moves in it before any entry of its own. Blocks until it is durable. */
+    void onToldOfAllMoves() {
+        mayLackMoves = false;
+        record(term, votedFor);
     }
 
     /** Which machine this member takes each of the three to be. */
@@ -146,7 +178,7 @@ public final class Group {
         term = newTerm;
         votedFor = vote;
         RecordFile.replace(
-                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor));
+                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor).flag(false).flag(mayLackMoves).varint(recoveredAs));
     }
 
     public void note(String message) {

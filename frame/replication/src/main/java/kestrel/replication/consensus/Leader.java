@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's replication for one term: it feeds the followers, finds what has committed, and marks members out and in. */
 public final class Leader {
+    private static final long RENEWAL_NANOS = 2_000_000_000L;
+
     private final Group group;
     private final ReplicatedLog log;
     private final FollowerFeed[] feeds;
@@ -26,6 +28,11 @@ public final class Leader {
     // A commit that a member which is out has yet to reach, and since when.
     private long sought;
     private long soughtAt;
+
+    // The log's end, since when it has been there, and whether the pair's lease needs it to move.
+    private long quietEnd;
+    private long quietSince;
+    private boolean owesRenewal;
 
     Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
         lag = new CommitLag(voteNanos);
@@ -46,9 +53,9 @@ public final class Leader {
         return membership.epoch(group.term());
     }
 
-    /** Whether an entry must be appended for the term or the membership to take effect. */
+    /** Whether an entry must be appended for the term or the membership to take effect, or to renew the {@link PairLease}. */
     public boolean needsEntry() {
-        return log.log.end() == changedAt;
+        return log.log.end() == changedAt || (owesRenewal && log.log.end() == quietEnd);
     }
 
     /**
@@ -117,6 +124,11 @@ public final class Leader {
             log.commitTo(onTwo);
         }
         lag.observe(log.log.end(), log.commit(), nowNanos);
+        if (log.log.end() != quietEnd) {
+            quietEnd = log.log.end();
+            quietSince = nowNanos;
+        }
+        owesRenewal = membership.phase() == Membership.Phase.OUT && nowNanos - quietSince > RENEWAL_NANOS;
         if (log.commit() > changedAt) {
             reviewMembership(nowNanos);
         }

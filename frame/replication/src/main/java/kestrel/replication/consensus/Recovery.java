@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,29 +28,35 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, whether it has lost a log that it had, whether it has recovered, and which machines it takes for the members. */
+    /** A member's term and log, whether it has lost a log that it had, whether it leads, and which machines it takes for the members. */
     record Standing(
-            long term, Tail tail, long allCountedTo, boolean refilling, boolean recovered, List<Incarnation> members) {
+            long term, Tail tail, PairLease.Times times, boolean refilling, boolean leads, List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            out.varint(allCountedTo).flag(refilling).flag(recovered).list(members, Incarnation::write);
+            times.write(out).flag(refilling).flag(leads).list(members, Incarnation::write);
         }
 
         static Standing read(Decoder in) {
             return new Standing(
-                    in.varint(), Tail.read(in), in.varint(), in.flag(), in.flag(), in.list(Incarnation::read));
+                    in.varint(), Tail.read(in), PairLease.Times.read(in), in.flag(), in.flag(), in.list(Incarnation::read));
         }
     }
 
     private final Group group;
     private final Store<?> store;
     private final Map<Integer, Standing> standings = new TreeMap<>();
+    /** For each of those members, when its first answer came, and for how long since then it is known to have given such answers. */
+    private final long[] firstAnsweredAt = new long[ClusterSpec.MEMBERS];
+
+    private final long[] answeredFor = new long[ClusterSpec.MEMBERS];
+
     /** The log to reach; null until enough members have answered. */
     private @Nullable Tail target;
 
     /** Answers to questions asked before this time no longer count. */
     private long askedFrom;
 
+    private boolean heldLease;
     private boolean pulling;
     private boolean pullFromEnd;
     private long pulledTo;
@@ -58,13 +65,14 @@ public final class Recovery {
     private long pullAt;
     private long complainAt;
     private @Nullable String deadEnd;
-    private @Nullable String silent;
+    private @Nullable String awaited;
 
     /** {@code known} is for a member that has kept running, and must only regain the log that it had. */
     Recovery(Group group, Store<?> store, @Nullable Tail known) {
         this.group = group;
         this.store = store;
         target = known;
+        heldLease = known != null;
         askedFrom = group.host.platform().nanos();
         complainAt = group.host.platform().nanos() + COMPLAINT_NANOS;
     }
@@ -85,7 +93,7 @@ public final class Recovery {
 
     @Nullable
     String waitsFor() {
-        return silent;
+        return awaited;
     }
 
     boolean isDone(ReplicatedLog log) {
@@ -97,7 +105,11 @@ public final class Recovery {
 
     void onStanding(int member, long askedAt, Standing standing) {
         if (askedAt >= askedFrom) {
-            standings.put(member, standing);
+            Standing before = standings.put(member, standing);
+            if (before == null || !before.members().equals(standing.members())) {
+                firstAnsweredAt[member] = group.host.platform().nanos();
+            }
+            answeredFor[member] = askedAt - firstAnsweredAt[member];
         }
     }
 
@@ -134,13 +146,14 @@ public final class Recovery {
             }
         }
         Membership membership = Membership.of(bestTail.epoch());
-        silent = silentMember(membership, log.tail());
+        String silent = silentMember(membership, log);
         if (silent != null && membership.isOut(group.self) && isToldThatItIsOut()) {
             silent = null;
             group.restsOnOneWord = true;
         }
         String lost = silent == null ? lostLogs(membership) : null;
-        String obstacle = silent == null ? lost : silent;
+        awaited = silent == null && lost == null ? predecessorsLease(log) : silent;
+        String obstacle = awaited == null ? lost : awaited;
         // It is told only once it has been noted, and no longer than it holds.
         deadEnd = nowNanos >= complainAt || lost == null ? lost : deadEnd;
         if (obstacle == null) {
@@ -184,17 +197,19 @@ public final class Recovery {
         return out;
     }
 
-    /** Every commit and election needs the member that says so. If that is a replaced machine, the two can do nothing. */
+    /**
+     * Every commit and election needs the leader that says so, and no other can count on a sync that this member has lost.
+     * If that leader is a replaced machine, the two can do nothing.
+     */
     private boolean isToldThatItIsOut() {
         return standings.values().stream()
-                .anyMatch(standing -> standing.recovered()
+                .anyMatch(standing -> standing.leads()
                         && Membership.of(standing.tail().epoch()).isOut(group.self));
     }
 
-    private @Nullable String silentMember(Membership membership, Tail own) {
+    private @Nullable String silentMember(Membership membership, ReplicatedLog log) {
         for (Group.Peer peer : group.peers) {
-            if (!standings.containsKey(peer.index())
-                    && (!membership.isOut(peer.index()) || countsInSomeLog(peer.index(), own))) {
+            if (!standings.containsKey(peer.index()) && !(membership.isOut(peer.index()) && holdsLease(log))) {
                 return "waiting to hear from " + group.name(peer.index())
                         + ", which may hold commits that this disk lacks" + REMEDY;
             }
@@ -202,12 +217,28 @@ public final class Recovery {
         return null;
     }
 
-    /** Both members that marked it out have logged that. So one of these logs is lost, old or a replaced machine's, and may hide its return. */
-    private boolean countsInSomeLog(int member, Tail own) {
-        // A log that ends before the member last counted is from an earlier absence.
-        return standings.values().stream().anyMatch(standing -> own.position() < standing.allCountedTo())
-                || Stream.concat(Stream.of(own), standings.values().stream().map(Standing::tail))
-                        .anyMatch(tail -> Membership.of(tail.epoch()).counts(member));
+    /** Once is enough: no successor of the other member can count from then on unless this one hears of it. */
+    private boolean holdsLease(ReplicatedLog log) {
+        PairLease.Times own = PairLease.Times.of(group, log);
+        heldLease |= !group.isSuccessor()
+                && standings.values().stream().anyMatch(standing -> PairLease.holds(own, standing.times()));
+        return heldLease;
+    }
+
+    private @Nullable String predecessorsLease(ReplicatedLog log) {
+        PairLease.Times own = PairLease.Times.of(group, log);
+        for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
+            Membership theirs = Membership.of(answer.getValue().tail().epoch());
+            if (group.isSuccessor()
+                    && !theirs.equals(Membership.ALL)
+                    && theirs.counts(group.self)
+                    && theirs.counts(answer.getKey())
+                    && !PairLease.hasEnded(own, answer.getValue().times(), answeredFor[answer.getKey()])) {
+                return "waiting for about half a minute, until the machine that it replaces can no longer go on without "
+                        + group.name(theirs.member());
+            }
+        }
+        return null;
     }
 
     private @Nullable String lostLogs(Membership membership) {

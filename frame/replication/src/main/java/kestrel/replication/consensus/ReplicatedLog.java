@@ -30,7 +30,6 @@ public final class ReplicatedLog {
     private int count = 1;
 
     private long lastSlicesStamp;
-    private long allCountedTo;
 
     /** For a site that was never a standby. */
     public ReplicatedLog(Log log, SnapshotHeader from, LongConsumer onTruncated) {
@@ -74,11 +73,6 @@ public final class ReplicatedLog {
 
     public long commitStamp() {
         return marks[first].stamp;
-    }
-
-    /** The end of the last committed entry in which all three count, or zero if none has followed the snapshot that it began at. */
-    long allCountedTo() {
-        return allCountedTo;
     }
 
     long commitTerm() {
@@ -136,7 +130,6 @@ public final class ReplicatedLog {
         while (count > 1 && at(1).end <= position) {
             first = (first + 1) & (marks.length - 1);
             count--;
-            allCountedTo = marks[first].epoch == Membership.ALL.epoch(commitTerm()) ? commit() : allCountedTo;
         }
     }
 

@@ -311,21 +311,12 @@ class ConsensusTest {
         Cursor committed = trio.commit();
         trio.host(leader).cutPower();
         trio.host(follower).cutPower();
-        trio.start(leader);
-        trio.start(follower);
-        assertLeaderHolds(committed);
-
-        // An empty disk cannot tell whether the machine that answers has been replaced since.
-        trio.host(leader).cutPower();
-        trio.host(follower).cutPower();
         trio.host(leader).disk().wipe();
         trio.start(leader);
         trio.start(follower);
-        trio.runSeconds(10);
-        assertThat(trio.leader()).isEmpty();
+        assertLeaderHolds(committed);
 
         trio.start(other);
-        assertLeaderHolds(committed);
         trio.await(() -> trio.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN));
         assertThat(trio.member(other).log().log.durable()).isGreaterThan(committed.position());
     }

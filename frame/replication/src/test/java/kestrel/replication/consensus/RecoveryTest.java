@@ -198,7 +198,7 @@ class RecoveryTest {
             new Recovery.Standing(
                             TERM,
                             new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
-                            0,
+                            PairLease.Times.of(member.group, member.log()),
                             false,
                             true,
                             member.group.incarnations())

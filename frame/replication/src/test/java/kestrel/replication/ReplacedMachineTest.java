@@ -198,6 +198,16 @@ class ReplacedMachineTest {
     }
 
     @Test
+    void itsSuccessorWaitsIfNeitherOtherKnows() {
+        trio.start("c", "d", Trio.SPEC.with(venue.placement().withEnrolled(List.of(enrolment("d")))));
+        trio.runSeconds(10);
+        assertThat(trio.member("d").hasRecovered()).isFalse();
+
+        move("d");
+        trio.await(trio.member("d")::hasRecovered);
+    }
+
+    @Test
     void ifItGetsTheNameBackItRecoversBeforeItVotes() {
         cut("c", "a", "b", "d");
         replace();

@@ -193,6 +193,8 @@ public final class Growth {
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {
             LostMember.relocate(site, process);
+        } else if (process.role() == Role.FUNDS) {
+            LostMember.relocateByLog(site, process, () -> log(process));
         } else {
             log(process);
         }

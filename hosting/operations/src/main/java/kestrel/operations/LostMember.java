@@ -26,10 +26,8 @@ final class LostMember {
 
     /** Returns once both other members have it on their disks. Only then may the successor start. */
     static void relocate(Site site, ProcessSpec successor) {
-        List<String> survivors = site.folder.spec().members(successor.partition()).stream()
-                .filter(member -> !member.equals(successor.name()))
-                .toList();
         var survey = site.survey();
+        List<String> survivors = survivors(survey, successor);
         if (!survey.processes().keySet().containsAll(survivors)) {
             throw new CommandException(
                     "funds partition " + successor.partition() + " has no leader, so " + String.join(" and ", survivors)
@@ -43,6 +41,40 @@ final class LostMember {
                     () -> Site.unless(
                             give(site, survivor, question), "it does not answer, or has been given a later one"));
         }
+    }
+
+    /**
+     * The same, for a partition that has a leader. Only the first partition's members take part in logging the address, and the survivors
+     * may be cut off from those.
+     */
+    static void relocateByLog(Site site, ProcessSpec successor, Runnable log) {
+        Survey survey = site.survey();
+        List<String> survivors = survivors(survey, successor);
+        for (String survivor : survivors) {
+            site.await(
+                    survivor + ", which must take the new address",
+                    () -> Site.unless(addressAt(site, survivor, successor).isPresent(), "it does not answer"));
+        }
+        Encoder question = question(successor, survey);
+        log.run();
+        Optional<String> wanted = Optional.of(successor.address().toString());
+        for (String survivor : survivors) {
+            site.await(
+                    survivor + " to take the new address",
+                    () -> Site.unless(
+                            addressAt(site, survivor, successor).equals(wanted) || give(site, survivor, question),
+                            "it does not answer; run this again before the new machine starts"));
+        }
+    }
+
+    private static List<String> survivors(Survey survey, ProcessSpec successor) {
+        return survey.wiring().spec().members(successor.partition()).stream()
+                .filter(member -> !member.equals(successor.name()))
+                .toList();
+    }
+
+    private static Optional<String> addressAt(Site site, String member, ProcessSpec process) {
+        return site.remote.call(member, MessageType.ASK_ADDRESS, new Encoder().text(process.name()), Decoder::text);
     }
 
     /** Returns once the address is logged. */

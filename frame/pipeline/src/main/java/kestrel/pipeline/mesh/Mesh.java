@@ -124,6 +124,16 @@ public final class Mesh implements Agent {
         }
     }
 
+    /** Everyone with whom a link is open, in either direction. */
+    public List<String> linked() {
+        return links.stream().filter(Link::isOpen).map(Link::peer).distinct().toList();
+    }
+
+    /** Whether that process has a link open to this one, and so takes this machine for the holder of its name. */
+    public boolean isDialledBy(String process) {
+        return links.stream().anyMatch(link -> link.isOpen() && link.peer().equals(process) && !link.equals(dialled.get(process)));
+    }
+
     public Whereabouts whereabouts() {
         return whereabouts;
     }

@@ -137,6 +137,10 @@ public final class Recovery {
         }
         // Such an answer is a replaced machine's, or that of a member which could still go on with one.
         standings.values().removeIf(standing -> !standing.members().equals(group.incarnations()));
+        if (group.isRefilling()) {
+            // This may be a successor that nobody has told so, whom the others answer though they dial the old machine.
+            standings.keySet().removeIf(member -> !group.host.mesh().isDialledBy(group.name(member)));
+        }
         int best = group.self;
         Tail bestTail = log.tail();
         for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {

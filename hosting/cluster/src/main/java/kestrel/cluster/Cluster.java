@@ -161,7 +161,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Unlike one that is paused, or out of this machine's reach. */
-    public boolean isSurelyDown(ProcessSpec process) {
+    public boolean seemsDown(ProcessSpec process) {
         return processes.pid(process.name()).isEmpty() && Listeners.refuses(process);
     }
 

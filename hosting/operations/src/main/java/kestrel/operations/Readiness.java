@@ -143,8 +143,9 @@ public final class Readiness {
         if (process.role() == Role.GATEWAY
                 ? statusNow(name).isEmpty()
                 : Site.status(survey, name).isEmpty()) {
+            // A firewall can refuse a connection too, so only the members can tell that it serves nobody.
             return Site.unless(
-                    site.cluster.isSurelyDown(process) || (stopsAtOnce && !isHeardByFunds(name)),
+                    !isHeardByFunds(name) && (stopsAtOnce || site.cluster.seemsDown(process)),
                     name + " does not answer, but may still run; if it hangs, kill it");
         }
         StopPermit permit = new StopPermit(site, survey);
@@ -162,7 +163,7 @@ public final class Readiness {
 
     private boolean isHeardByFunds(String name) {
         return outlooks.values().stream()
-                .anyMatch(outlook -> outlook.processes().containsKey(name));
+                .anyMatch(outlook -> outlook.linked().contains(name));
     }
 
     /** Those that must not stop while this process does. */

@@ -72,6 +72,28 @@ class StopLeaseTest {
         }
     }
 
+    /** A file with a port on which nothing listens stands for a firewall that rejects this host alone. */
+    @Test
+    void aMemberThatOnlyTheAskerCannotReachGetsNoYes(@TempDir Path elsewhere) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            ClusterFolder folder = ClusterFolder.open(dir);
+            cluster.handle.processes().kill(List.of("spare-0"));
+            Files.createDirectory(elsewhere.resolve("credentials"));
+            for (String file : List.of("credentials/cluster.toml", "credentials/operator.toml")) {
+                Files.copy(dir.resolve(file), elsewhere.resolve(file));
+            }
+            Files.writeString(
+                    elsewhere.resolve("cluster.toml"),
+                    Files.readString(dir.resolve("cluster.toml"))
+                            .replace(folder.member("funds-2").address().toString(), folder.member("spare-0").address().toString()));
+
+            Invocation asked = Invocation.of("ready-to-stop", "--dir=" + elsewhere, "funds-2", "--timeout=0.2");
+            assertThat(asked.code()).isNotZero();
+            assertThat(asked.err()).contains("funds-2 does not answer, but may still run");
+        }
+    }
+
     @Test
     void atAStandbyTooOnlyOneOfTwoMayStop() {
         try (TestCluster live = new TestCluster(dir.resolve("live"))) {

@@ -14,10 +14,11 @@ import kestrel.protocol.Encoder;
  * @param markedOut whether that one is out, and not on its way out or in
  * @param inMaintenance for a leader, the follower that is about to be stopped; or an empty text
  * @param recovered whether the member that answers has caught up since its start, and so votes
- * @param processes those that it hears from
+ * @param processes the twins and spares that it hears from
+ * @param linked every process with which it has an open link
  */
 public record QuorumView(
-        String uncounted, boolean markedOut, String inMaintenance, boolean recovered, Map<String, Health> processes) {
+        String uncounted, boolean markedOut, String inMaintenance, boolean recovered, Map<String, Health> processes, List<String> linked) {
     public boolean hasMarkedOut(String member) {
         return markedOut && uncounted.equals(member);
     }
@@ -26,7 +27,7 @@ public record QuorumView(
         out.text(uncounted)
                 .flag(markedOut)
                 .text(inMaintenance)
-                .flag(recovered)
+                .flag(recovered).list(linked, (name, item) -> item.text(name))
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
                         (process, item) -> process.getValue().write(item.text(process.getKey())));
@@ -37,9 +38,10 @@ public record QuorumView(
         boolean markedOut = in.flag();
         String inMaintenance = in.text();
         boolean recovered = in.flag();
+        List<String> linked = in.list(Decoder::text);
         Map<String, Health> processes = new TreeMap<>();
         in.list(item -> Map.entry(item.text(), Health.read(item)))
                 .forEach(process -> processes.put(process.getKey(), process.getValue()));
-        return new QuorumView(uncounted, markedOut, inMaintenance, recovered, processes);
+        return new QuorumView(uncounted, markedOut, inMaintenance, recovered, processes, linked);
     }
 }

@@ -114,7 +114,8 @@ public final class Consensus {
                 membership.phase() == Membership.Phase.OUT,
                 leader == null ? "" : leader.inMaintenance(),
                 recovery == null,
-                present);
+                present,
+                group.host.mesh().linked());
     }
 
     /** Whether this member leads, but appends no more. */

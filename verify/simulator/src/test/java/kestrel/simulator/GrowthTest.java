@@ -1,5 +1,9 @@
 package kestrel.simulator;
 
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Reason;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -76,6 +80,19 @@ class GrowthTest {
         market.within(2, () -> market.isAt(Split.Stage.DONE));
 
         assertThat(market.longestGapNanos.get(2L)).isLessThan(40 * MILLI);
+        market.requireService();
+    }
+
+    @Test
+    void whileTheNewPartitionIsDownJustAfterItsForkTheOldOneRefusesOrders() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        members.forEach(member -> member.stop(false, Duration.ofSeconds(4)));
+        market.pass(2);
+
+        assertThat(market.refusalOfOrder(2)).isEqualTo(Reason.SHARD_RECOVERING);
+        market.within(6, () -> market.isAt(Split.Stage.DONE));
         market.requireService();
     }
 
@@ -259,6 +276,7 @@ class GrowthTest {
         final Map<Long, Long> longestGapNanos = new TreeMap<>();
 
         private final Map<Long, Long> resultAt = new HashMap<>();
+        private final Map<Long, Reason> reasons = new HashMap<>();
         private final Host host = world.host("client");
         private final Client client;
         private long nextId = 1;
@@ -301,6 +319,14 @@ class GrowthTest {
             return cluster.machines.stream()
                     .filter(machine -> members.contains(machine.process))
                     .toList();
+        }
+
+        @Nullable
+        Reason refusalOfOrder(long account) {
+            long id = nextId++;
+            host.post(() -> client.offer(new Request().limit(account, id, 0, Side.BUY, TimeInForce.GTC, 1, 1), id));
+            pass(1);
+            return reasons.get(id);
         }
 
         void depositForAll() {
@@ -368,6 +394,7 @@ class GrowthTest {
         private void onReport(Report report) {
             if (report.event == Event.REFUSED) {
                 refusals.merge(report.account, 1, Integer::sum);
+                reasons.put(report.tag, report.reason);
             } else if (report.event == Event.DONE) {
                 Long before = resultAt.put(report.account, world.nanos());
                 longestGapNanos.merge(report.account, before == null ? 0 : world.nanos() - before, Math::max);

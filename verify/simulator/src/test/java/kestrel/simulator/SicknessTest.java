@@ -102,6 +102,26 @@ class SicknessTest {
     }
 
     @Test
+    void aLeaderThatIsTheLastToReachAReturningMachineKeepsTheLead() {
+        Floor floor = new Floor(2);
+        Machine leader = floor.cluster.holders(ServiceNames.funds(0)).stream()
+                .filter(Machine::leads)
+                .findFirst()
+                .orElseThrow();
+        Machine away = floor.cluster.holders(ServiceNames.funds(1)).stream()
+                .filter(member -> !member.leads())
+                .findFirst()
+                .orElseThrow();
+        away.stop(true, Duration.ofSeconds(4));
+        floor.world.network().cutBothWays(leader.host, away.host);
+        floor.pass(5);
+        floor.world.network().healAll();
+        floor.pass(3);
+
+        assertThat(floor.handOvers()).isZero();
+    }
+
+    @Test
     void aDiskThatItsOwnLogsHaveFilledHoldsOrdersBack() {
         Floor floor = new Floor(1);
         Machine twin = floor.firstOf(Role.MATCHING);

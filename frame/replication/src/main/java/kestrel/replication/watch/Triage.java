@@ -1,5 +1,6 @@
 package kestrel.replication.watch;
 
+import kestrel.protocol.Split;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Triage {
     /** One member may find a dead machine's connection closed this much sooner than another finds it silent. */
     private static final long NOTICING_NANOS = 600_000_000;
 
+    /** When a cut ends, one member's link may come back this much sooner than another's, whose dialling backs off. */
+    private static final long REDIAL_NANOS = 2_000_000_000L;
+
     private final Group group;
     private final Leaders leaders;
     private final Consensus consensus;
@@ -47,11 +51,13 @@ public final class Triage {
     private final ZoneBalance balance;
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
+    private final Map<String, Long> excusedUntil = new HashMap<>();
     private @Nullable Peers peers;
     private long floodedUntil;
     private long followedAt;
     private long allLedAt;
     private long fedAt;
+    private long unforkedAt;
     private boolean lacksPartition;
     private boolean stalled;
     private boolean hasWellFollower = true;
@@ -163,7 +169,11 @@ public final class Triage {
             reachedAt.put(process, nowNanos);
         }
         boolean lasts = nowNanos - reachedAt.getOrDefault(process, 0L) > NOTICING_NANOS;
-        return new Wait(cause, cut ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
+        if (lasts) {
+            excusedUntil.put(process, nowNanos + REDIAL_NANOS);
+        }
+        boolean excuses = nowNanos < excusedUntil.getOrDefault(process, Long.MIN_VALUE);
+        return new Wait(cause, cut || excuses ? Yardstick.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
     }
 
     private void judge(Peers known, Yardstick usual, long nowNanos) {
@@ -195,13 +205,16 @@ public final class Triage {
     }
 
     private void watchGroups(Venue venue, long nowNanos) {
-        boolean allLed =
-                IntStream.range(0, venue.listing().partitions()).allMatch(partition -> isLed(partition, nowNanos));
+        boolean allLed = areLed(venue.listing().partitions(), nowNanos);
         boolean ordered =
                 venue.ownership().partitions() > 1 && group.host.mesh().spec().hasOrderLog();
         allLedAt = allLed ? nowNanos : allLedAt;
         lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
-        fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allLed) ? nowNanos : fedAt;
+        // Shards wait for a partition once its head start is over, although clients have yet to be told of it.
+        int merged = venue.ownership().partitions();
+        unforkedAt = merged == venue.listing().partitions() ? nowNanos : unforkedAt;
+        boolean allFeed = (nowNanos - unforkedAt) / 1000 < Split.HEAD_START_MICROS ? allLed : areLed(merged, nowNanos);
+        fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allFeed) ? nowNanos : fedAt;
         boolean wasStalled = stalled;
         stalled = nowNanos - fedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
@@ -209,6 +222,10 @@ public final class Triage {
                     + " has no leader, so nothing can be matched; new orders are refused until it has."
                     + " Start its members");
         }
+    }
+
+    private boolean areLed(int partitions, long nowNanos) {
+        return IntStream.range(0, partitions).allMatch(partition -> isLed(partition, nowNanos));
     }
 
     private boolean isLed(int other, long nowNanos) {

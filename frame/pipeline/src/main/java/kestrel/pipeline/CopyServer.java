@@ -157,6 +157,12 @@ final class CopyServer {
         Source source = host.source(question.text());
         long number = question.varint();
         long offset = question.varint();
+        long least = question.hasRemaining() ? question.varint() : 0;
+        if (source != null && source.store().newestSnapshotEnd() < least && source.store().settled() >= least) {
+            source.store().ensureSnapshot(header -> header.output().position() >= least);
+            answer.accept(new Encoder());
+            return;
+        }
         Snapshots snapshots = source == null ? null : source.store().snapshots();
         Optional<Snapshots.Kept> wanted = snapshots == null
                 ? Optional.empty()

@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.util.Objects;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,10 @@ final class Found {
         List<Snapshots.Kept> kept = snapshots.kept();
         newest = kept.isEmpty() ? null : kept.getLast().header();
         hasLostLog = newest != null && !hasBytesBefore(newest.output().position());
+    }
+
+    long trimmedTo() {
+        return Objects.requireNonNullElse(segments.starts().higher(0L), 0L);
     }
 
     /** A torn or damaged end leaves some. If a segment starts at the position, its header stands for them. */

@@ -24,6 +24,7 @@ public final class SnapshotFetch {
     private final String path;
     private final Predicate<SnapshotHeader> wanted;
     private final Consumer<Boolean> done;
+    private long leastPosition;
 
     /** {@code done} gets true once the file at {@code path} is synced and intact. */
     public SnapshotFetch(
@@ -47,10 +48,16 @@ public final class SnapshotFetch {
         ask(number, 0);
     }
 
+    /** Asks for the newest. If that is from before this position, a holder that can first takes a later one. */
+    void startFrom(long position) {
+        leastPosition = position;
+        start(NEWEST);
+    }
+
     private void ask(long number, long offset) {
         link.call(
                 MessageType.READ_SNAPSHOT,
-                new Encoder().text(service).varint(number).varint(offset),
+                new Encoder().text(service).varint(number).varint(offset).varint(leastPosition),
                 answer -> {
                     if (answer == null || !answer.hasRemaining()) {
                         done.accept(false);

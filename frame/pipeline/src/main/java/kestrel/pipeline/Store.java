@@ -127,7 +127,7 @@ public final class Store<M extends StateMachine> {
     }
 
     private record Opened<M extends StateMachine>(
-            Snapshots snapshots, @Nullable Log log, Restored<M> state) {}
+            Snapshots snapshots, @Nullable Log log, long trimmedTo, Restored<M> state) {}
 
     private final Host host;
     private final String service;
@@ -151,6 +151,9 @@ public final class Store<M extends StateMachine> {
     private boolean inDoubt;
     private boolean fetching;
     private boolean needsSnapshot;
+    /** Where the log begins that lacks its snapshot. An earlier snapshot would cost that log. */
+    private long orphanStart;
+
     private boolean closed;
     /** Loads run on several workers, one after another. */
     private volatile boolean hasLoaded;
@@ -319,7 +322,7 @@ public final class Store<M extends StateMachine> {
                                 fetched && !closed && useful.test(offered.get()) ? offered.get() : null,
                                 peer,
                                 mayKeepLog))
-                .start(SnapshotFetch.NEWEST);
+                .startFrom(needsSnapshot && mayKeepLog ? orphanStart : 0);
     }
 
     /** Loads the newest snapshot again, for an owner whose state ran ahead of a log that has been cut. */
@@ -340,6 +343,7 @@ public final class Store<M extends StateMachine> {
         if (opened.equals(log) && state.header().output().position() < opened.start()) {
             shut();
             needsSnapshot = true;
+            orphanStart = opened.start();
         }
         return opened.equals(log);
     }
@@ -712,7 +716,7 @@ public final class Store<M extends StateMachine> {
 
     private Opened<M> open(Found found, Restored<M> state) {
         LogEnd end = found.logAfter(state.header().output());
-        return new Opened<>(found.snapshots, end == null ? null : openLog(end), state);
+        return new Opened<>(found.snapshots, end == null ? null : openLog(end), found.trimmedTo(), state);
     }
 
     private Restored<M> loadState(Snapshots files) {
@@ -747,6 +751,7 @@ public final class Store<M extends StateMachine> {
         fetching = false;
         log = opened.log();
         needsSnapshot = log == null;
+        orphanStart = opened.trimmedTo();
         if (log == null) {
             host.platform()
                     .note(service + " has no usable snapshot and a trimmed log; waiting for " + peers()
@@ -803,9 +808,12 @@ public final class Store<M extends StateMachine> {
         });
     }
 
-    /** Commits may rest on this copy of what follows a snapshot. */
+    /** Commits may rest on this copy of what follows a snapshot. A log that ends just there has lost nothing either. */
     private boolean goesOnFrom(Cursor snapshot) {
-        return new Segments(logFolder).readAfter(snapshot, Long.MAX_VALUE, options.blockBytes(), new Block(0));
+        Segments segments = new Segments(logFolder);
+        Block scratch = new Block(0);
+        return segments.readAfter(snapshot, Long.MAX_VALUE, options.blockBytes(), scratch)
+                || segments.prove(snapshot, Long.MAX_VALUE, options.blockBytes(), scratch) == Proof.GENUINE;
     }
 
     private void install(Snapshots files, boolean keepsLog) {

@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.util.Objects;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +65,25 @@ class FetchedSnapshotTest {
         rig.await(() -> restarted.store().log() != null);
 
         assertThat(restarted.lostLog).isEqualTo(parted);
+    }
+
+    @Test
+    void aLogThatBeginsAfterTheOthersSnapshotIsKeptAndGetsALaterOne() {
+        b.snapshots = false;
+        b.record(rangeClosed(101, 200));
+        rig.await(() -> b.store().settled() == a.store().settled());
+        long earlier = Objects.requireNonNull(a.store().log()).segments().starts().headSet(b.store().newestSnapshotEnd(), true).size();
+        rig.world.host("a").kill();
+        SimDisk disk = rig.world.host("a").disk();
+        disk.files(Store.logPath(Tape.VOTER)).stream().limit(earlier).toList().forEach(disk::delete);
+
+        Tape restarted = rig.tape("a", Tape.VOTER);
+        rig.runMillis(1000);
+        b.snapshots = true;
+        rig.await(() -> restarted.store().log() != null);
+
+        assertThat(restarted.lostLog).isFalse();
+        assertThat(restarted.visible()).isEqualTo(b.visible());
     }
 
     /** A small snapshot comes as one piece and an empty one, and each is judged as it arrives. */

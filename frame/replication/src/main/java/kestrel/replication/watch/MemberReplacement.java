@@ -1,5 +1,6 @@
 package kestrel.replication.watch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,8 @@ public final class MemberReplacement {
     private final Leaders leaders;
     private final Census census;
     private long lostAt = NEVER;
+    private @Nullable Incarnation awaited;
+    private long awaitedSince;
     private long lookAt;
     private int looks;
     private final Set<String> noted = new HashSet<>();
@@ -91,9 +94,13 @@ public final class MemberReplacement {
             return;
         }
         lostAt = Math.min(lostAt, nowNanos);
+        Incarnation incarnation = mesh.whereabouts().incarnation(name);
+        awaitedSince = incarnation.equals(awaited) ? awaitedSince : nowNanos;
+        awaited = incarnation;
+        long patience = group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS);
         boolean isBeingMoved = leaders.relocations().stream()
                 .anyMatch(move -> move.successor().name().equals(name));
-        if (nowNanos - lostAt < group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS)
+        if (nowNanos - lostAt < patience
                 || nowNanos < lookAt
                 || isBeingMoved) {
             return;
@@ -106,6 +113,8 @@ public final class MemberReplacement {
                 .findFirst();
         if (beside.isPresent()) {
             startOnceKnown(lost, beside.get());
+        } else if (nowNanos - awaitedSince < patience) {
+            note(name + " has a new address, and has yet to start there");
         } else if (spares.isEmpty()) {
             note("no spare can take the place of " + name
                     + ": one must be as far from the other members as it was, and have room");

@@ -6,6 +6,6 @@ Found by a model tester that had not written the code.
 
 **Cause.** A relocation counted as settled only while the member's enrolment differed from the one that it was given over.
 
-**Fix.** It is also dropped on meeting a process that has counted more of that member's moves. A gateway's moves are not counted.
+**Fix.** It is also dropped on meeting a process that has counted more of that member's moves. A gateway's moves were at first not counted, so its undone move still came back. They now are.
 
 **Test.** `WhereaboutsTest`.

@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,10 +51,11 @@ public final class Restarts {
      * @param successor empty for either follower
      */
     public static String handOver(Site site, int partition, String successor) {
-        if (partition < 0 || partition >= site.folder.spec().partitions()) {
+        ClusterSpec spec = site.survey().wiring().spec();
+        if (partition < 0 || partition >= spec.partitions()) {
             throw new CommandException("there is no funds partition " + partition);
         }
-        if (!successor.isEmpty() && !site.folder.spec().members(partition).contains(successor)) {
+        if (!successor.isEmpty() && !spec.members(partition).contains(successor)) {
             throw new CommandException(successor + " is not a member of funds partition " + partition);
         }
         site.await(
@@ -91,7 +93,7 @@ public final class Restarts {
      */
     private static Collection<List<String>> inTurns(Site site, List<ProcessSpec> processes) {
         Survey survey = site.survey();
-        boolean spread = site.folder.spec().isSpread();
+        boolean spread = survey.wiring().spec().isSpread();
         Map<Turn, List<String>> turns =
                 new TreeMap<>(Comparator.comparing(Turn::rank).thenComparing(Turn::group));
         for (ProcessSpec process : processes) {

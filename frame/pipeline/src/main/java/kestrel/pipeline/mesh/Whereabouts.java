@@ -20,7 +20,7 @@ import kestrel.protocol.Venue;
  * @param version that venue's, or -1
  * @param enrolled as in that venue
  * @param relocations those that it has not settled, by name
- * @param moves for each member that has moved, how often at least. An address alone could be that of a machine's earlier turn
+ * @param moves for each member that has moved, and each other process that was relocated, how often at least. An address alone could be that of a machine's earlier turn
  */
 public record Whereabouts(
         long history, long version, List<Enrolment> enrolled, List<Relocation> relocations, Map<String, Long> moves) {
@@ -60,7 +60,7 @@ public record Whereabouts(
                 later.history, later.version, later.enrolled, List.copyOf(unsettled.values()), Map.of());
         Map<String, Long> counts = new TreeMap<>();
         for (Whereabouts side : List.of(this, other)) {
-            Stream.concat(side.moves.keySet().stream(), both.members().map(Enrolment::name))
+            Stream.concat(side.moves.keySet().stream(), Stream.concat(both.members(), both.successors()).map(Enrolment::name))
                     .forEach(name -> counts.merge(name, side.movesUntil(name, both.addressOf(name)), Math::max));
         }
         return new Whereabouts(both.history, both.version, both.enrolled, both.relocations, Map.copyOf(counts));
@@ -77,8 +77,7 @@ public record Whereabouts(
 
     /** Whether the process that has this name and address has been given up as lost. */
     boolean hasReplaced(String name, String address) {
-        String successor = addressOf(name);
-        return !successor.isEmpty() && !successor.equals(address);
+        return members().anyMatch(member -> member.name().equals(name)) && !addressOf(name).equals(address);
     }
 
     /** For the placement of a venue that may be older. */
@@ -128,7 +127,7 @@ public record Whereabouts(
     }
 
     private String addressOf(String member) {
-        return members()
+        return Stream.concat(enrolled.stream(), successors())
                 .filter(enrolment -> enrolment.name().equals(member))
                 .reduce((_, later) -> later)
                 .map(enrolment -> new Address(enrolment.host(), enrolment.port()).toString())

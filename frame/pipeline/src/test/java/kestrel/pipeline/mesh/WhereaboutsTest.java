@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Map;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.History;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WhereaboutsTest {
-    private static final List<Enrolment> LOGGED = List.of(at("home"));
+    private String role = "";
 
-    @Test
-    void aMoveThatWasUndoneDoesNotComeBack() {
+    @ParameterizedTest
+    @ValueSource(strings = {"funds", "gateway"})
+    void aMoveThatWasUndoneDoesNotComeBack(String moved) {
+        role = moved;
         Whereabouts between = venue(1).and(moveTo("away", 1));
         Whereabouts undone = between.and(moveTo("home", 2)).and(venue(2));
 
@@ -21,15 +24,15 @@ class WhereaboutsTest {
         assertThat(undone.and(undone.and(moveTo("away", 3))).relocations()).hasSize(1);
     }
 
-    private static Whereabouts venue(long version) {
-        return new Whereabouts(History.FIRST, version, LOGGED, List.of(), Map.of());
+    private Whereabouts venue(long version) {
+        return new Whereabouts(History.FIRST, version, List.of(at("home")), List.of(), Map.of());
     }
 
-    private static Whereabouts moveTo(String host, long serial) {
-        return Whereabouts.of(List.of(new Relocation(at(host), serial, 1, LOGGED)));
+    private Whereabouts moveTo(String host, long serial) {
+        return Whereabouts.of(List.of(new Relocation(at(host), serial, 1, List.of(at("home")))));
     }
 
-    private static Enrolment at(String host) {
-        return new Enrolment("funds-0", "funds", host, 1, 0, host);
+    private Enrolment at(String host) {
+        return new Enrolment(role + "-0", role, host, 1, 0, host);
     }
 }

@@ -199,6 +199,10 @@ final class SimConnection implements Connection {
         }
     }
 
+    boolean isDrained() {
+        return inFlight.isEmpty();
+    }
+
     /** Hands over the packets that are due. */
     void transmit() {
         SimConnection receiver = Objects.requireNonNull(peer);

@@ -52,6 +52,10 @@ public final class SimNetwork {
     private final Map<Route, Integer> cuts = new HashMap<>();
     private final Map<Host, Impairment> impairments = new HashMap<>();
     private final Set<SimConnection> open = new LinkedHashSet<>();
+
+    /** Closed ends whose frames may still be on their way. */
+    private final Set<SimConnection> draining = new LinkedHashSet<>();
+
     private final List<SimConnection> held = new ArrayList<>();
     private long leastGapNanos;
     private long leastDelayNanos = 30_000;
@@ -88,6 +92,7 @@ public final class SimNetwork {
             Impairment lifted = impairments.remove(host);
             if (lifted != null && lifted.bytesPerSecond > 0) {
                 open.forEach(end -> end.hurry(host));
+                draining.forEach(end -> end.hurry(host));
             }
         } else {
             impairments.put(host, new Impairment(delay.toNanos(), bytesPerSecond));
@@ -217,5 +222,7 @@ public final class SimNetwork {
 
     void closed(SimConnection end) {
         open.remove(end);
+        draining.removeIf(SimConnection::isDrained);
+        draining.add(end);
     }
 }

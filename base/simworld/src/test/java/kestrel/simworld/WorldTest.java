@@ -38,6 +38,16 @@ class WorldTest {
     }
 
     @Test
+    void aNarrowLinkThatIsCuredPassesAtOnceWhatAClosedEndHadSent() {
+        talk.world.network().impair(talk.server, Duration.ofSeconds(100), 1);
+        talk.say(1);
+        talk.client.kill();
+        talk.world.network().impair(talk.server, Duration.ZERO, 0);
+        talk.world.runFor(SECOND);
+        assertThat(talk.serverHeard).containsExactly("open", "1", "close");
+    }
+
+    @Test
     void powerLossIsSilentUntilTheMachineIsBack() {
         talk.server.cutPower();
         talk.say(1);

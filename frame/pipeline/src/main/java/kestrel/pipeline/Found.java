@@ -1,9 +1,9 @@
 package kestrel.pipeline;
 
-import java.util.Objects;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.LogEnd;

@@ -1,10 +1,10 @@
 package kestrel.pipeline;
 
-import java.util.Objects;
 import static java.util.stream.LongStream.rangeClosed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.platform.RarePath;
 import kestrel.simworld.SimDisk;
@@ -72,7 +72,11 @@ class FetchedSnapshotTest {
         b.snapshots = false;
         b.record(rangeClosed(101, 200));
         rig.await(() -> b.store().settled() == a.store().settled());
-        long earlier = Objects.requireNonNull(a.store().log()).segments().starts().headSet(b.store().newestSnapshotEnd(), true).size();
+        long earlier = Objects.requireNonNull(a.store().log())
+                .segments()
+                .starts()
+                .headSet(b.store().newestSnapshotEnd(), true)
+                .size();
         rig.world.host("a").kill();
         SimDisk disk = rig.world.host("a").disk();
         disk.files(Store.logPath(Tape.VOTER)).stream().limit(earlier).toList().forEach(disk::delete);

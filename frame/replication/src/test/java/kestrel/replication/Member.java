@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;

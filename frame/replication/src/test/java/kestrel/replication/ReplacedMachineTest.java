@@ -1,20 +1,19 @@
 package kestrel.replication;
 
-import java.util.Optional;
-import java.time.Duration;
-import java.util.stream.Stream;
-import kestrel.log.Folder;
-import kestrel.log.RecordFile;
-import kestrel.protocol.Encoder;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.log.Cursor;
+import kestrel.log.Folder;
+import kestrel.log.RecordFile;
 import kestrel.pipeline.mesh.Relocation;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Address;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member {@code c} is cut off, runs on, and is replaced by the machine {@code d}. No other host's cluster file ever says so. */
 class ReplacedMachineTest {
@@ -131,7 +131,10 @@ class ReplacedMachineTest {
         for (String name : List.of("a", "b")) {
             Folder data = new Folder(trio.host(name).disk(), "", Trio.SPEC.id());
             data.disk().delete(data.file("relocations"));
-            RecordFile.replace(data, "term", new Encoder().varint(trio.member(name).group.term()).signed(-1));
+            RecordFile.replace(
+                    data,
+                    "term",
+                    new Encoder().varint(trio.member(name).group.term()).signed(-1));
             trio.start(name).stopServing();
         }
         trio.await(() -> trio.member("a").hasRecovered() && trio.member("b").hasRecovered());
@@ -168,7 +171,12 @@ class ReplacedMachineTest {
     void aMemberThatItHasToldThatItIsOutRecoversAgainBeforeItVotes() {
         trio.host("b").cutPower();
         trio.runSeconds(5);
-        trio.host("a").post(() -> trio.member("a").consensus.handOver("c"::equals, trio.member("a").group.host.platform().nanos()));
+        trio.host("a")
+                .post(() -> trio.member("a")
+                        .consensus
+                        .handOver(
+                                "c"::equals,
+                                trio.member("a").group.host.platform().nanos()));
         trio.await(() -> trio.leader().equals(Optional.of("c")));
         cut("a", "b", "c");
         trio.await(trio.start("b")::hasRecovered);
@@ -252,7 +260,8 @@ class ReplacedMachineTest {
     private void replaceWithAMemberOut() {
         move("d");
         Member successor = trio.start("c", "d", movedFile());
-        assertThat(trio.world.runUntil(successor::hasRecovered, Duration.ofSeconds(35))).isTrue();
+        assertThat(trio.world.runUntil(successor::hasRecovered, Duration.ofSeconds(35)))
+                .isTrue();
         trio.await(() -> Stream.of("a", "b", "d").allMatch(name -> trio.phaseAt(name) == Membership.Phase.ALL));
     }
 

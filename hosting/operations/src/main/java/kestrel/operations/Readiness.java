@@ -162,8 +162,7 @@ public final class Readiness {
     }
 
     private boolean isHeardByFunds(String name) {
-        return outlooks.values().stream()
-                .anyMatch(outlook -> outlook.linked().contains(name));
+        return outlooks.values().stream().anyMatch(outlook -> outlook.linked().contains(name));
     }
 
     /** Those that must not stop while this process does. */

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.pipeline.spec.ClusterSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import kestrel.log.Segments;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;

@@ -48,7 +48,8 @@ final class MemberDrill {
         Machine restarted = survivors.getFirst();
         SimDisk.Image image = restarted.host.disk().image();
 
-        // Half of the seeds draw from all combinations, and the rest from those in which the old machine can fool a disk.
+        // Half of the seeds draw from all combinations, and the rest from those in which the old machine can fool a
+        // disk.
         boolean aimed = random.nextBoolean();
         boolean inMaintenance = random.nextInt(aimed ? 4 : 3) == 0;
         boolean oneIsAway = (aimed && inMaintenance) || random.nextInt(3) > 0;

@@ -30,7 +30,7 @@ public final class NodeProgram implements Program {
     public static final Installation INSTALLATION =
             (launch, platform) -> new NodeProgram(launch, SiteSpec.SOLE, platform);
 
-    private record Reader(Log log, long position) {}
+    private record Reader(Log log, long position, int chain) {}
 
     final Node node;
 
@@ -136,11 +136,16 @@ public final class NodeProgram implements Program {
             Entry entry = new Entry();
             Reader reader = readers.get(service());
             long position = Math.max(log.start(), reader != null && reader.log.equals(log) ? reader.position : 0);
+            int chain = reader == null ? 0 : reader.chain;
             while (position < source.visible()) {
                 Block block = log.cached(position);
                 if (block == null) {
                     block = new Block(0);
                     log.segments().read(position, log.stored(), log.options().blockBytes(), block);
+                    if (block.holds(position) && block.chainAt(position) != chain && !hasOwnHeader(position)) {
+                        // Another segment's entries, which follow on from nothing that this copy has let out.
+                        block.clear();
+                    }
                 }
                 if (!block.holds(position)) {
                     // Damage or a hole, which the copy has yet to repair.
@@ -155,13 +160,19 @@ public final class NodeProgram implements Program {
                 }
                 for (; position < Math.min(block.end(), source.visible()); position = entry.end()) {
                     entry.read(block, position);
+                    chain = entry.chain();
                     byte[] payload = new Encoder().raw(entry.payload()).toArray();
                     entries.add(
                             new Seen(position, entry.end(), entry.chain(), name, Stamp.micros(entry.stamp()), payload));
                 }
             }
-            readers.put(service(), new Reader(log, position));
+            readers.put(service(), new Reader(log, position, chain));
             return entries;
+        }
+
+        private boolean hasOwnHeader(long position) {
+            Long start = log().segments().starts().floor(position);
+            return start != null && log().segments().startCursor(start) != null;
         }
 
         private Log log() {

@@ -2,10 +2,11 @@ package kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each drill by itself, with no storm before it. Odd seeds give each host an archive of its own. */
 @Tag("slow")
@@ -15,19 +16,20 @@ class DrillsTest {
     @ParameterizedTest
     @EnumSource(names = "REPLACED_MEMBER", mode = EnumSource.Mode.EXCLUDE)
     void nothingIsLost(Drill drill) {
-        play(drill, SEEDS);
-    }
-
-    @Test
-    void aReplacedMachineNeverCountsAndStops() {
-        play(Drill.REPLACED_MEMBER, 4 * SEEDS);
-    }
-
-    private static void play(Drill drill, int seeds) {
-        for (long seed = 1; seed <= seeds; seed++) {
+        for (long seed = 1; seed <= SEEDS; seed++) {
             assertThat(Run.ofDrill(seed, drill, null).failure())
                     .as("seed " + seed)
                     .isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("memberSeeds")
+    void aReplacedMachineNeverCountsAndStops(long seed) {
+        assertThat(Run.ofDrill(seed, Drill.REPLACED_MEMBER, null).failure()).isEmpty();
+    }
+
+    static LongStream memberSeeds() {
+        return LongStream.rangeClosed(1, 4 * SEEDS);
     }
 }

@@ -1,9 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.Side;
-import kestrel.protocol.TimeInForce;
-import kestrel.protocol.Reason;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -33,8 +29,11 @@ import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
 import kestrel.protocol.Split;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.AddPartition;
@@ -44,6 +43,7 @@ import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

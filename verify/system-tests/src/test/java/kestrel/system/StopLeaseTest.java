@@ -86,7 +86,9 @@ class StopLeaseTest {
             Files.writeString(
                     elsewhere.resolve("cluster.toml"),
                     Files.readString(dir.resolve("cluster.toml"))
-                            .replace(folder.member("funds-2").address().toString(), folder.member("spare-0").address().toString()));
+                            .replace(
+                                    folder.member("funds-2").address().toString(),
+                                    folder.member("spare-0").address().toString()));
 
             Invocation asked = Invocation.of("ready-to-stop", "--dir=" + elsewhere, "funds-2", "--timeout=0.2");
             assertThat(asked.code()).isNotZero();

@@ -131,7 +131,8 @@ public final class Mesh implements Agent {
 
     /** Whether that process has a link open to this one, and so takes this machine for the holder of its name. */
     public boolean isDialledBy(String process) {
-        return links.stream().anyMatch(link -> link.isOpen() && link.peer().equals(process) && !link.equals(dialled.get(process)));
+        return links.stream()
+                .anyMatch(link -> link.isOpen() && link.peer().equals(process) && !link.equals(dialled.get(process)));
     }
 
     public Whereabouts whereabouts() {

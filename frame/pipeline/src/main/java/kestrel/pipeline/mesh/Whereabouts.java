@@ -60,7 +60,9 @@ public record Whereabouts(
                 later.history, later.version, later.enrolled, List.copyOf(unsettled.values()), Map.of());
         Map<String, Long> counts = new TreeMap<>();
         for (Whereabouts side : List.of(this, other)) {
-            Stream.concat(side.moves.keySet().stream(), Stream.concat(both.members(), both.successors()).map(Enrolment::name))
+            Stream.concat(
+                            side.moves.keySet().stream(),
+                            Stream.concat(both.members(), both.successors()).map(Enrolment::name))
                     .forEach(name -> counts.merge(name, side.movesUntil(name, both.addressOf(name)), Math::max));
         }
         return new Whereabouts(both.history, both.version, both.enrolled, both.relocations, Map.copyOf(counts));
@@ -77,7 +79,8 @@ public record Whereabouts(
 
     /** Whether the process that has this name and address has been given up as lost. */
     boolean hasReplaced(String name, String address) {
-        return members().anyMatch(member -> member.name().equals(name)) && !addressOf(name).equals(address);
+        return members().anyMatch(member -> member.name().equals(name))
+                && !addressOf(name).equals(address);
     }
 
     /** For the placement of a venue that may be older. */

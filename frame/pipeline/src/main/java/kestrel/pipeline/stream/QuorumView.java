@@ -18,7 +18,12 @@ import kestrel.protocol.Encoder;
  * @param linked every process with which it has an open link
  */
 public record QuorumView(
-        String uncounted, boolean markedOut, String inMaintenance, boolean recovered, Map<String, Health> processes, List<String> linked) {
+        String uncounted,
+        boolean markedOut,
+        String inMaintenance,
+        boolean recovered,
+        Map<String, Health> processes,
+        List<String> linked) {
     public boolean hasMarkedOut(String member) {
         return markedOut && uncounted.equals(member);
     }
@@ -27,7 +32,8 @@ public record QuorumView(
         out.text(uncounted)
                 .flag(markedOut)
                 .text(inMaintenance)
-                .flag(recovered).list(linked, (name, item) -> item.text(name))
+                .flag(recovered)
+                .list(linked, (name, item) -> item.text(name))
                 .list(
                         List.copyOf(new TreeMap<>(processes).entrySet()),
                         (process, item) -> process.getValue().write(item.text(process.getKey())));

@@ -262,7 +262,7 @@ public final class Consensus {
         if (recovery == null && log != null && group.restsOnOneWord) {
             group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
         }
-        if (group.restsOnOneWord || group.mayLackMoves()
+        if ((group.restsOnOneWord || group.mayLackMoves())
                 ? !incarnations.equals(before)
                 : !incarnations.get(group.self).equals(before.get(group.self))) {
             stepDown("it has been replaced");

@@ -178,7 +178,14 @@ public final class Group {
         term = newTerm;
         votedFor = vote;
         RecordFile.replace(
-                host.folder(""), TERM_FILE, new Encoder().varint(term).signed(votedFor).flag(false).flag(mayLackMoves).varint(recoveredAs));
+                host.folder(""),
+                TERM_FILE,
+                new Encoder()
+                        .varint(term)
+                        .signed(votedFor)
+                        .flag(false)
+                        .flag(mayLackMoves)
+                        .varint(recoveredAs));
     }
 
     public void note(String message) {

@@ -1,17 +1,16 @@
 package kestrel.replication.consensus;
 
-import kestrel.pipeline.spec.ClusterSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -38,7 +37,12 @@ public final class Recovery {
 
         static Standing read(Decoder in) {
             return new Standing(
-                    in.varint(), Tail.read(in), PairLease.Times.read(in), in.flag(), in.flag(), in.list(Incarnation::read));
+                    in.varint(),
+                    Tail.read(in),
+                    PairLease.Times.read(in),
+                    in.flag(),
+                    in.flag(),
+                    in.list(Incarnation::read));
         }
     }
 

@@ -1,6 +1,5 @@
 package kestrel.replication.watch;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +23,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Membership;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a spare's machine take the place of a funds member that stays out and silent. The leader moves the member there as an operator
@@ -100,9 +100,7 @@ public final class MemberReplacement {
         long patience = group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS);
         boolean isBeingMoved = leaders.relocations().stream()
                 .anyMatch(move -> move.successor().name().equals(name));
-        if (nowNanos - lostAt < patience
-                || nowNanos < lookAt
-                || isBeingMoved) {
+        if (nowNanos - lostAt < patience || nowNanos < lookAt || isBeingMoved) {
             return;
         }
         lookAt = nowNanos + LOOK_NANOS;

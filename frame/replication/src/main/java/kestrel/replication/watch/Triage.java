@@ -1,6 +1,5 @@
 package kestrel.replication.watch;
 
-import kestrel.protocol.Split;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;

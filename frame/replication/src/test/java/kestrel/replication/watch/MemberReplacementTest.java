@@ -1,9 +1,9 @@
 package kestrel.replication.watch;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.pipeline.Host;
@@ -64,8 +64,11 @@ class MemberReplacementTest {
         startSpare();
         world.runFor(Duration.ofSeconds(50));
         Placement moved = new Placement(Collections.nCopies(3, List.of("one", "other")))
-                .withEnrolled(List.of(SPEC.process("c").movedTo(new Address("d", 1), "d").enrolment()));
-        world.host("a").post(() -> leader.leaders().offer(1, new Venue(2, new Listing(1, 1, List.of(), List.of()), List.of(), moved)));
+                .withEnrolled(List.of(
+                        SPEC.process("c").movedTo(new Address("d", 1), "d").enrolment()));
+        world.host("a")
+                .post(() -> leader.leaders()
+                        .offer(1, new Venue(2, new Listing(1, 1, List.of(), List.of()), List.of(), moved)));
 
         world.runFor(Duration.ofSeconds(55));
         assertThat(leader.mesh().spec().process("c").address().host()).isEqualTo("d");

@@ -3,7 +3,7 @@ package kestrel.marketdata;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -32,7 +32,7 @@ final class LaneFollower implements Agent {
 
     private final Mesh mesh;
     private final Upstream lane;
-    private final Consumer<LaneEvent> news;
+    private final ObjLongConsumer<LaneEvent> news;
     private final Set<TradeId> reversed = new HashSet<>();
     private List<String> ledgerTwins = List.of();
 
@@ -43,8 +43,8 @@ final class LaneFollower implements Agent {
     private long askNanos;
     private int asked;
 
-    /** {@code news} gets each change to a pair, and the taker's side of each reversal. */
-    LaneFollower(Mesh mesh, Upstreams upstreams, List<String> laneTwins, Consumer<LaneEvent> news) {
+    /** {@code news} gets each change to a pair, and the taker's side of each reversal, with the venue's version after it. */
+    LaneFollower(Mesh mesh, Upstreams upstreams, List<String> laneTwins, ObjLongConsumer<LaneEvent> news) {
         this.mesh = mesh;
         this.news = news;
         lane = upstreams.open(
@@ -61,10 +61,6 @@ final class LaneFollower implements Agent {
     /** Whether it will bring all that the lane gets from now on. */
     boolean hasPlace() {
         return lane.hasCursor();
-    }
-
-    boolean isCurrent() {
-        return lane.isCaughtUp();
     }
 
     boolean hasStarted() {
@@ -96,7 +92,8 @@ final class LaneFollower implements Agent {
     public long step(long nowNanos) {
         lane.requireOneHistory();
         for (; lane.hasNext(); lane.advance()) {
-            LaneEntry.ofLane(lane.stamp(), lane.entry()).events().forEach(this::take);
+            LaneEntry entry = LaneEntry.ofLane(lane.stamp(), lane.entry());
+            entry.events().forEach(event -> take(event, entry.venueVersion()));
         }
         if (!hasStarted() && lane.isCaughtUp()) {
             startStamp = lane.watermark();
@@ -110,12 +107,12 @@ final class LaneFollower implements Agent {
         return askNanos;
     }
 
-    private void take(LaneEvent event) {
+    private void take(LaneEvent event, long venueVersion) {
         if (event instanceof Notice.PairChanged) {
-            news.accept(event);
+            news.accept(event, venueVersion);
         } else if (event instanceof ReversedFill side && !side.fill().maker()) {
             reversed.add(new TradeId(side.fill().pair(), side.fill().tradeSeq()));
-            news.accept(event);
+            news.accept(event, venueVersion);
         }
     }
 

@@ -70,10 +70,15 @@ final class Publisher implements Agent {
         }
     }
 
+    private record Announced(Pair terms, long venueVersion) {}
+
     private final class Shard {
         final int index;
         final Set<Feed> feeds = new LinkedHashSet<>();
         final Set<Feed> starting = new LinkedHashSet<>();
+        /** Those that have yet to get their first depth, which no news from before it may follow. */
+        final Set<Feed> joining = new LinkedHashSet<>();
+
         final ArrayDeque<Question<?>> questions = new ArrayDeque<>();
         /** From the transfer lane. A reversal waits here until the mirror has its trade. */
         final ArrayDeque<LaneEvent> news = new ArrayDeque<>();
@@ -102,7 +107,7 @@ final class Publisher implements Agent {
     private final Map<Integer, Long> tooLargeUntil = new HashMap<>();
 
     /** By pair, its terms in the last news. The venue can be older than news that a new feed has missed. */
-    private final Map<Integer, Pair> announced = new HashMap<>();
+    private final Map<Integer, Announced> announced = new HashMap<>();
 
     private final Runnable onIdle;
     private final Map<Integer, Shard> shards = new HashMap<>();
@@ -115,7 +120,7 @@ final class Publisher implements Agent {
     private List<Pair> pairs = List.of();
     private long version = -1;
     private long laneDueNanos;
-    private long statesDueNanos;
+    private long statesDueNanos = IDLE;
     private @Nullable LaneFollower lane;
 
     Publisher(
@@ -173,6 +178,7 @@ final class Publisher implements Agent {
         if (shard != null) {
             shard.feeds.remove(feed);
             shard.starting.remove(feed);
+            shard.joining.remove(feed);
             shard.follower.mirror.market(feed.pair).feeds.remove(feed);
         }
     }
@@ -189,6 +195,9 @@ final class Publisher implements Agent {
         }
         if (venue != null && venue.version() != version) {
             version = venue.version();
+            if (!pairs.equals(venue.listing().pairs())) {
+                statesDueNanos = nowNanos + LANE_PATIENCE_NANOS;
+            }
             pairs = venue.listing().pairs();
             twins = new Wiring(mesh.spec(), venue).laneCopies(turn);
             shards.values().forEach(shard -> shard.follower.useTwins(twins.get(shard.index)));
@@ -220,14 +229,10 @@ final class Publisher implements Agent {
         return Math.min(Math.min(due, upstreams.step(nowNanos)), mesh.step(nowNanos));
     }
 
-    /** While the lane is away, only the venue shows that a pair has been halted or opened. */
+    /** While the lane is away, or cut from funds, only the venue shows that a pair has been halted or opened. */
     private void tellStatesWithoutLane(long nowNanos) {
-        boolean isAway = lane != null && !lane.isCurrent();
-        if (isAway && nowNanos < statesDueNanos) {
-            return;
-        }
-        statesDueNanos = nowNanos + LANE_PATIENCE_NANOS;
-        if (isAway) {
+        if (nowNanos >= statesDueNanos) {
+            statesDueNanos = IDLE;
             placed.forEach((feed, shard) -> {
                 Mirror mirror = shard.follower.mirror;
                 mirror.market(feed.pair).tellState(heading(mirror, feed.pair));
@@ -257,7 +262,7 @@ final class Publisher implements Agent {
             if (shard != null) {
                 placed.put(feed, shard);
                 shard.feeds.add(feed);
-                shard.starting.add(feed);
+                shard.joining.add(feed);
             }
             return shard != null;
         });
@@ -310,12 +315,12 @@ final class Publisher implements Agent {
                 : shards.computeIfAbsent(pairs.get(pair).shard(), Shard::new);
     }
 
-    private void onNews(LaneEvent event) {
+    private void onNews(LaneEvent event, long venueVersion) {
         int pair = event instanceof ReversedFill taker
                 ? taker.fill().pair()
                 : ((Notice.PairChanged) event).pair().id();
         if (event instanceof Notice.PairChanged changed) {
-            announced.put(pair, changed.pair());
+            announced.put(pair, new Announced(changed.pair(), venueVersion));
         }
         Shard shard = pair < pairs.size() ? shards.get(pairs.get(pair).shard()) : null;
         if (shard != null && !shard.feeds.isEmpty()) {
@@ -326,9 +331,8 @@ final class Publisher implements Agent {
 
     private Market.Heading heading(Mirror mirror, int pair) {
         Listing listing = requireNonNull(leaders.venue()).listing();
-        Pair listed = pairs.get(pair);
-        // News stands still while the lane is away.
-        Pair terms = requireNonNull(lane).isCurrent() ? announced.getOrDefault(pair, listed) : listed;
+        Announced last = announced.get(pair);
+        Pair terms = last != null && last.venueVersion > version ? last.terms : pairs.get(pair);
         return new Market.Heading(
                 mirror.timeMicros(),
                 listing.history(),
@@ -372,16 +376,15 @@ final class Publisher implements Agent {
             shard.follower.close();
             shard.follower = new ShardFollower(mesh, upstreams, shard.index, twins.get(shard.index));
             shard.starting.addAll(shard.feeds);
+            shard.starting.removeAll(shard.joining);
         }
         long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
-        if (shard.starting.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
+        if (shard.starting.isEmpty() && shard.joining.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
             return due;
         }
         if (shard.follower.isCurrent()) {
             Mirror mirror = shard.follower.mirror;
-            if (reversals.hasPlace() || nowNanos >= laneDueNanos) {
-                startFeeds(shard, reversals.hasPlace());
-            }
+            startFeeds(shard.starting, mirror, reversals.hasPlace(), nowNanos);
             shard.questions.removeIf(question -> {
                 boolean ready = question.canBeAnswered(reversals, nowNanos);
                 if (ready) {
@@ -390,6 +393,7 @@ final class Publisher implements Agent {
                 return ready;
             });
             shard.news.removeIf(event -> publish(event, mirror));
+            startFeeds(shard.joining, mirror, reversals.hasPlace(), nowNanos);
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
@@ -407,17 +411,19 @@ final class Publisher implements Agent {
                 .orElse(IDLE);
     }
 
-    private void startFeeds(Shard shard, boolean followsLane) {
-        Mirror mirror = shard.follower.mirror;
-        for (Feed feed : shard.starting) {
+    private void startFeeds(Set<Feed> feeds, Mirror mirror, boolean followsLane, long nowNanos) {
+        if (!followsLane && nowNanos < laneDueNanos) {
+            return;
+        }
+        for (Feed feed : feeds) {
             mirror.market(feed.pair).start(feed, heading(mirror, feed.pair));
             mirror.inAuction.add(mirror.market(feed.pair));
             queues.trim(placed.keySet(), maxQueuedBytes);
         }
         if (!followsLane) {
-            startedWithoutLane.addAll(shard.starting);
+            startedWithoutLane.addAll(feeds);
         }
-        shard.starting.clear();
+        feeds.clear();
     }
 
     /** An open feed must bring all news and reversals, and these may have missed some. */

@@ -1,5 +1,7 @@
 package kestrel.marketdata;
 
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.PairState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -168,6 +170,31 @@ class MarketDataTest {
     }
 
     @Test
+    @Tag(LANE_APART)
+    void newsThatWaitedForAShardDoesNotFollowALaterDepth() throws Exception {
+        MarketData data = gateways.getFirst();
+        recentTrades(data);
+        Semaphore woken = new Semaphore(0);
+        Feed earlier = data.subscribe(0, woken::release);
+        assertThat(next(earlier, woken)).isInstanceOf(Depth.class);
+        List<String> ofShard = client.venue().placement().twins().getFirst();
+        ofShard.forEach(twin -> Objects.requireNonNull(nodes.remove(twin)).close());
+        awaitRefusedDepth(data);
+        client.operate(new SetPairState(0, PairState.POST_ONLY));
+        awaitRefusedDepth(data);
+        earlier.close();
+        client.operate(new SetPairState(0, PairState.HALTED));
+        awaitRefusedDepth(data);
+        ofShard.forEach(this::start);
+
+        Feed later = data.subscribe(0, woken::release);
+        assertThat(((Depth) next(later, woken)).state()).isEqualTo(PairState.HALTED);
+        client.operate(new SetPairState(0, PairState.CANCEL_ONLY));
+
+        assertThat(((PairNews) next(later, woken)).notice().pair().state()).isEqualTo(PairState.CANCEL_ONLY);
+    }
+
+    @Test
     void recentTradesAndTheBooksTimeOutlastARestartOfBothTwins() throws Exception {
         trade(2_000);
         client.drain();
@@ -242,6 +269,23 @@ class MarketDataTest {
                 .cause()
                 .isInstanceOfSatisfying(
                         MarketDataException.class, e -> assertThat(e.reason()).isEqualTo(Reason.SHARD_RECOVERING));
+    }
+
+    private static Item next(Feed feed, Semaphore woken) throws InterruptedException {
+        Item item;
+        while ((item = feed.poll()) == null || item instanceof AuctionNews) {
+            if (item == null) {
+                woken.acquire();
+            }
+        }
+        return item;
+    }
+
+    /** That takes seconds, in which the lane's news comes. */
+    private static void awaitRefusedDepth(MarketData data) throws Exception {
+        while (data.depth(0, 1).handle((_, failure) -> failure == null).get()) {
+            Thread.sleep(10);
+        }
     }
 
     /** On a busy host the twins may take longer to answer than one question waits. */

@@ -21,6 +21,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
@@ -31,6 +33,7 @@ import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ClientMessage;
 import kestrel.protocol.client.Closure;
 import kestrel.protocol.client.GatewayMessage;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
@@ -87,6 +90,7 @@ public final class Client implements Agent {
     private ReportCursor cursor = new ReportCursor(0);
     private @Nullable Markets markets;
     private @Nullable Proxy proxy;
+    private @Nullable PauseWatch pauseWatch;
     private @Nullable Consumer<RuntimeException> bugs;
     private boolean subscribed;
     private boolean ready;
@@ -114,7 +118,8 @@ public final class Client implements Agent {
         calls = new Calls(platform, gateway, options, this::mayCall, this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
-        reporter = new Reporter(listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame);
+        reporter = new Reporter(
+                listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame, this::onPhase);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
         isNewSession = options.checkpoint == null && options.session.isEmpty();
         if (options.checkpoint == null) {
@@ -230,7 +235,7 @@ public final class Client implements Agent {
         attachments.forEach(attachment -> attachment.window.openSlots().forEach(slot -> action.accept(slot.request)));
     }
 
-    /** By pair, when its breaker's pause ends, in microseconds since 1970. {@link #markets} has only the state that an operator set. */
+    /** By pair, when its breaker's pause ends, in microseconds since 1970, or zero if it was halted in an auction. {@link #markets} has only the state that an operator set. */
     public CompletableFuture<Map<Integer, Long>> pauses() {
         return query(queries -> queries.pauses(gateway.lacksPartition()));
     }
@@ -453,6 +458,16 @@ public final class Client implements Agent {
         return proxy;
     }
 
+    /** For the venue's own doors, before the first step. News of a pair then waits until {@link #stateOf} can tell its state. */
+    public void watchPauses() {
+        pauseWatch = accounts.isEmpty() ? null : new PauseWatch(this::pauses);
+    }
+
+    /** For the venue's own doors: the state to tell with a notice's terms, which is an auction during a breaker's pause. */
+    public PairState stateOf(Pair pair) {
+        return pauseWatch == null ? pair.state() : pauseWatch.stateOf(pair);
+    }
+
     /** For the venue's own doors: whether a funds partition that the client waits for is away, while others answer. */
     public boolean isAway(int partition) {
         return partition < attachments.size() && outages.isAway(attachments.get(partition));
@@ -508,6 +523,9 @@ public final class Client implements Agent {
             if (needed != null) {
                 Attachment.vouchForLate(attachments);
             }
+            if (pauseWatch != null && pauseWatch.step(markets().listing())) {
+                valve.fetchSkipped();
+            }
         }
         if (proxy != null && failure == null) {
             proxy.step();
@@ -559,6 +577,13 @@ public final class Client implements Agent {
      */
     public CompletableFuture<Fate> fateOfFirst(Request repeated) {
         return new Queries(calls, () -> markets().listing()).fateOfFirst(repeated);
+    }
+
+    private void onPhase(Notice.PhaseChanged notice) {
+        if (pauseWatch != null) {
+            pauseWatch.onPhase(notice.change());
+        }
+        listener.onNotice(notice);
     }
 
     private void whileMidFrame(Runnable reporting) {
@@ -767,6 +792,9 @@ public final class Client implements Agent {
                     tellCursor();
                 }
                 case GatewayMessage.Notices notices
+                when pauseWatch != null
+                        && !pauseWatch.canTell(notices, markets().listing()) -> valve.skip();
+                case GatewayMessage.Notices notices
                 when valve.admits() -> {
                     whileMidFrame(() -> reporter.onNotices(notices, cursor));
                     tellCursor();
@@ -796,6 +824,9 @@ public final class Client implements Agent {
         }
 
         private void onGap(Gap gap) {
+            if (pauseWatch != null) {
+                pauseWatch.onGap();
+            }
             if (listener.onGap(gap)) {
                 sweep.schedule();
             } else {

@@ -14,10 +14,22 @@ final class ReportValve {
     }
 
     void set(boolean nowShut) {
-        if (shut && !nowShut && skipped) {
+        boolean opens = shut && !nowShut;
+        shut = nowShut;
+        if (opens) {
+            fetchSkipped();
+        }
+    }
+
+    /** Throws a frame away, and all that follow it until {@link #fetchSkipped}. */
+    void skip() {
+        skipped = true;
+    }
+
+    void fetchSkipped() {
+        if (skipped && !shut) {
             gateway.reconnect();
         }
-        shut = nowShut;
     }
 
     void onConnected() {

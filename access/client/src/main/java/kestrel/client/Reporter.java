@@ -42,6 +42,8 @@ final class Reporter {
     private final ReportReader events = new ReportReader();
     private final Function<Request, CompletableFuture<Fate>> fates;
 
+    private final Consumer<Notice.PhaseChanged> phases;
+
     /** Runs reporting that no frame has started, unless the client has stopped. */
     private final Consumer<Runnable> later;
 
@@ -63,7 +65,9 @@ final class Reporter {
             Accounts accounts,
             boolean promptAnswers,
             Function<Request, CompletableFuture<Fate>> fates,
-            Consumer<Runnable> later) {
+            Consumer<Runnable> later,
+            Consumer<Notice.PhaseChanged> phases) {
+        this.phases = phases;
         this.fates = fates;
         this.later = later;
         this.listener = listener;
@@ -136,7 +140,7 @@ final class Reporter {
                 }
                 case CONTINUED -> onContinued();
                 case CAUSE, LATER -> {}
-                case PHASE -> listener.onNotice(events.phase());
+                case PHASE -> phases.accept(events.phase());
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
                 case MAKER_FILL -> fill(ofMaker(Event.FILL), events.madeTrade);
                 case RESTING -> resting();

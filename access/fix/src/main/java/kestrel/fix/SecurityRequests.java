@@ -185,7 +185,9 @@ final class SecurityRequests {
     }
 
     private PairState stateOf(Pair pair, Map<Integer, Long> pauses) {
-        return pauseEndOf(pair, pauses) == 0 ? pair.state() : Phase.BREAKER.shown(pair.state());
+        return Phase.shown(
+                pair,
+                toldMeanwhile.containsKey(pair.id()) ? pauseEndOf(pair, pauses) != 0 : pauses.containsKey(pair.id()));
     }
 
     private long pauseEndOf(Pair pair, Map<Integer, Long> pauses) {

@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import kestrel.client.Markets;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -28,9 +29,9 @@ final class StatusMessages {
         return withText(new PlainMessage(FIX44MsgTypes.News), headline, text);
     }
 
-    PlainMessage of(Notice notice, Markets markets) {
+    PlainMessage of(Notice notice, Markets markets, Function<Pair, PairState> shown) {
         return switch (notice) {
-            case Notice.PairChanged changed -> securityStatus(changed);
+            case Notice.PairChanged changed -> securityStatus(changed, shown.apply(changed.pair()));
             case Notice.PhaseChanged changed -> securityStatus(changed, markets);
             case Notice.Transferred transfer ->
                 withText(
@@ -52,16 +53,17 @@ final class StatusMessages {
         };
     }
 
-    private PlainMessage securityStatus(Notice.PairChanged changed) {
+    private PlainMessage securityStatus(Notice.PairChanged changed, PairState shown) {
         Pair pair = changed.pair();
         PlainMessage message = new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())
                 .put(FIX44Tags.UnsolicitedIndicator, 'Y');
         String text = Words.of(changed.change());
         lastTerms.put(pair.id(), changed);
-        if (isPausedSince(changed)) {
-            message.put(FIX44Tags.SecurityTradingStatus, (long) statusOf(Phase.BREAKER.shown(pair.state())));
-        } else if (!mayBePaused(changed)) {
+        if (changed.change() == Notice.Change.STATE && shown != pair.state()) {
+            // An earlier halt may have been told after the pause's own notice.
+            message.put(FIX44Tags.SecurityTradingStatus, (long) statusOf(shown));
+        } else if (shown == pair.state() && !mayBePaused(changed)) {
             boolean reopened = changed.change() == Notice.Change.STATE && pair.state() == PairState.OPEN;
             message.put(FIX44Tags.SecurityTradingStatus, (long)
                     (reopened ? SecurityTradingStatusValues.Resume : statusOf(pair.state())));
@@ -71,16 +73,6 @@ final class StatusMessages {
                 .put(
                         FIX44Tags.Text,
                         text + " maker_fee_bps=" + pair.makerFeeBps() + " taker_fee_bps=" + pair.takerFeeBps());
-    }
-
-    /** An earlier halt may have been told after the pause's own notice. */
-    private boolean isPausedSince(Notice.PairChanged changed) {
-        Notice.PhaseChanged phase = lastPhase.get(changed.pair().id());
-        return changed.change() == Notice.Change.STATE
-                && mayBePaused(changed)
-                && phase != null
-                && phase.change().kind() == PhaseChange.Kind.BREAKER
-                && phase.timeMicros() >= changed.timeMicros();
     }
 
     /** Whether the session may have been told of a later halt, which an old change of phase must not take back. */
@@ -96,8 +88,7 @@ final class StatusMessages {
         Pair pair = changed.pair();
         Notice.PhaseChanged phase = lastPhase.get(pair.id());
         boolean keepsItsPhase = changed.change() == Notice.Change.FEES || changed.change() == Notice.Change.TERMS;
-        return (pair.state() == PairState.OPEN || pair.state() == PairState.POST_ONLY)
-                && pair.protection().breaker().isOn()
+        return Phase.mayBePaused(pair)
                 && (keepsItsPhase || (phase != null && phase.change().kind() != PhaseChange.Kind.UNCROSS));
     }
 

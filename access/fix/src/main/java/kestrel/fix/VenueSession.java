@@ -247,7 +247,7 @@ final class VenueSession implements ReportListener {
     @Override
     public void onNotice(Notice notice) {
         securities.onNotice(notice);
-        store.send(statuses.of(notice, client().markets()));
+        store.send(statuses.of(notice, client().markets(), client()::stateOf));
     }
 
     @Override
@@ -319,6 +319,7 @@ final class VenueSession implements ReportListener {
                 .needsOnly(Accounts.none())
                 .callTimeout(Session.CALL_TIMEOUT);
         client = thread.connect(options, this);
+        client.watchPauses();
         fresh.handRoomTo(client);
         proxy = client.actFor(fenceQuestions::ask);
         onHeard();
@@ -352,8 +353,7 @@ final class VenueSession implements ReportListener {
 
     /** Every other change of phase follows an operator's change of state, which is told in any case. */
     private boolean hasBreakers() {
-        return context.markets().listing().pairs().stream()
-                .anyMatch(pair -> pair.protection().breaker().isOn());
+        return context.markets().listing().hasBreakers();
     }
 
     /** A gap is never silent. */

@@ -70,6 +70,19 @@ class FeedTest {
     }
 
     @Test
+    void norDoesNewsThatComesBeforeThat() {
+        market.auction.startAt(Phase.SUSPENDED, 9, 100);
+        Feed feed = started();
+
+        market.tell(OPENED);
+
+        assertThat(feed.poll())
+                .isInstanceOfSatisfying(
+                        PairNews.class,
+                        news -> assertThat(news.notice().pair().state()).isEqualTo(PairState.AUCTION));
+    }
+
+    @Test
     void aStateOfWhichNoNewsComesIsToldOnce() {
         Feed feed = started();
 

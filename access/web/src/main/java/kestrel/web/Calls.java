@@ -3,6 +3,7 @@ package kestrel.web;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Key;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.AccountCall;
@@ -108,7 +110,7 @@ final class Calls {
             case HISTORY -> shift.ledger.fills(login.key(), account, fields, shift.markets());
             case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets());
             case ORDER_FEED -> shift.ledger.orderEvents(login.key(), fields, shift.markets());
-            case LISTING -> listing(shift);
+            case LISTING -> listing(shift, client);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
             case TRADES -> shift.prices.trades(pair);
@@ -258,16 +260,18 @@ final class Calls {
     }
 
     /** A gateway that was paused or is cut off may lack a change that its client has heard of. */
-    private static CompletableFuture<Body> listing(Shift shift) {
-        return shift.loop.doors().catchUp(shift.loop).thenApply(current -> {
+    private static CompletableFuture<Body> listing(Shift shift, Supplier<Client> client) {
+        return shift.loop.doors().catchUp(shift.loop).thenCompose(current -> {
             if (!current) {
                 throw HttpError.outOfTouch();
             }
-            return Calls::writeListing;
+            CompletableFuture<Map<Integer, Long>> asked =
+                    shift.markets().listing().hasBreakers() ? client.get().pauses() : completedFuture(Map.of());
+            return asked.thenApply(pauses -> (markets, out) -> writeListing(markets, pauses, out));
         });
     }
 
-    private static void writeListing(Markets markets, Json out) {
+    private static void writeListing(Markets markets, Map<Integer, Long> pauses, Json out) {
         out.number("history", markets.listing().history())
                 .flag("halted", markets.listing().isHalted());
         out.name("assets").array();
@@ -279,7 +283,7 @@ final class Calls {
         }
         out.endArray().name("pairs").array();
         for (Pair pair : markets.listing().pairs()) {
-            writePair(pair, markets, out.object());
+            writePair(pair.withState(Phase.shown(pair, pauses.containsKey(pair.id()))), markets, out.object());
             out.endObject();
         }
         out.endArray();

@@ -55,6 +55,10 @@ public record Listing(
         return standing.halted();
     }
 
+    public boolean hasBreakers() {
+        return pairs.stream().anyMatch(pair -> pair.protection().breaker().isOn());
+    }
+
     public Listing with(Standing next) {
         return new Listing(partitions, shards, assets, pairs, splits, next);
     }

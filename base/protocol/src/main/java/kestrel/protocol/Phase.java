@@ -19,7 +19,17 @@ public enum Phase {
 
     /** The pair's state as users see it. A pause does not change the one that an operator gave it. */
     public PairState shown(PairState given) {
-        return this == BREAKER && next(given, false) == BREAKER ? PairState.AUCTION : given;
+        return next(given, false) == BREAKER ? PairState.AUCTION : given;
+    }
+
+    /** The same for one who knows only whether the pair is in a pause, or may be in one that a halt has suspended. */
+    public static PairState shown(Pair pair, boolean isPaused) {
+        return (isPaused ? BREAKER : CONTINUOUS).shown(pair.state());
+    }
+
+    /** Whether a pause would change the state that is shown. */
+    public static boolean mayBePaused(Pair pair) {
+        return pair.protection().breaker().isOn() && BREAKER.shown(pair.state()) != pair.state();
     }
 
     /** Where a book in this phase belongs. The way to {@link #CONTINUOUS} from any other is an uncross. */

@@ -286,7 +286,7 @@ public final class PairCommand {
                     out.decimal(listing.tickSize(pair)).decimal(listing.lotSize(pair));
                     out.number(pair.makerFeeBps()).number(pair.takerFeeBps()).number(pair.marketBandBps());
                     long pausedUntil = pauses.getOrDefault(pair.id(), 0L);
-                    PairState state = pausedUntil == 0 ? pair.state() : Phase.BREAKER.shown(pair.state());
+                    PairState state = Phase.shown(pair, pauses.containsKey(pair.id()));
                     out.text(Words.of(state)).number(pair.shard());
                     out.number(pair.protection().collarBps())
                             .decimal(listing.minValue(pair))

@@ -175,7 +175,7 @@ final class FundsLeader implements Leadership {
                             () -> outbox.reply(
                                     caller, new Reply.Places(callId, context.stampFloor(), barriers.places())));
                 case Call.ReadPauses(long callId) ->
-                    limited(caller, envelope, callId, () -> reads.readPauses(caller, callId));
+                    limited(Throttle.Kind.PAUSES, caller, envelope, callId, () -> reads.readPauses(caller, callId));
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call
                 when takeover.isPending() -> outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
@@ -334,9 +334,13 @@ final class FundsLeader implements Leadership {
     }
 
     private void limited(Caller caller, Envelope sender, long callId, Runnable read) {
+        limited(Throttle.Kind.CALL, caller, sender, callId, read);
+    }
+
+    private void limited(Throttle.Kind kind, Caller caller, Envelope sender, long callId, Runnable read) {
         if (sender.isRevoked()) {
             outbox.fail(caller, callId, Reason.FORBIDDEN);
-        } else if (throttles.of(sender).admits(Throttle.Kind.CALL)) {
+        } else if (throttles.of(sender).admits(kind)) {
             read.run();
         } else {
             outbox.fail(caller, callId, Reason.RATE_LIMITED);

@@ -12,7 +12,9 @@ public final class Throttle {
         ORDER(1),
         /** Every order may need a cancel, and some come too late. */
         CANCEL(2),
-        CALL(1);
+        CALL(1),
+        /** Gateways ask these for each new stream and each listing, which must not use up the key's own calls. */
+        PAUSES(16);
 
         private final int multiple;
 

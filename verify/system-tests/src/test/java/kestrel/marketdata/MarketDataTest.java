@@ -1,7 +1,5 @@
 package kestrel.marketdata;
 
-import kestrel.protocol.operate.SetPairState;
-import kestrel.protocol.PairState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +34,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -49,6 +48,7 @@ import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Reversal;
 import kestrel.protocol.market.Update;
+import kestrel.protocol.operate.SetPairState;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import kestrel.system.FailureNotes;

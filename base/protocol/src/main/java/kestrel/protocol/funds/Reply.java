@@ -101,7 +101,7 @@ public sealed interface Reply
         }
     }
 
-    /** The pairs that a breaker has paused. A pause runs on through a halt. */
+    /** The pairs that a breaker has paused, and with an end of zero those that were halted in any auction, where a pause may run on. */
     record Pauses(long callId, List<Pause> rows) implements Reply {
         static final int TYPE = 70;
 

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.doors.Doors;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Breaker;
+import kestrel.protocol.Protection;
+import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -43,6 +46,8 @@ class AbsentPartitionDoorTest {
     void theListingIsGivenWithoutTheFirstPartition() throws InterruptedException {
         try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
                 WebClient web = venue.web(0, venue.folder().trader())) {
+            // The listing then needs the pauses too.
+            venue.operator().operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 1000, 1000))));
             venue.cluster().processes().stop(List.of("funds-0", "funds-1", "funds-2"));
 
             // A busy host may leave the other without a leader for a moment.

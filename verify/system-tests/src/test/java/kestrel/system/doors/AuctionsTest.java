@@ -163,6 +163,34 @@ class AuctionsTest {
     }
 
     @Test
+    void norAreTheListingOrAStreamThatBeginsOrResumesInAPause() throws InterruptedException {
+        Pair pair = venue.newPair();
+        long buyer = venue.newAccount();
+        long seller = venue.newAccount();
+        guard(pair, A_DAY);
+        send(order(buyer, pair, Side.BUY, 1000), order(buyer, pair, Side.BUY, 500));
+        Socket earlier = web.stream("accounts=" + buyer);
+        send(order(seller, pair, Side.SELL, 500), order(seller, pair, Side.SELL, 500));
+        Socket later = web.stream("accounts=" + buyer);
+        later.sync();
+
+        guard(pair, A_DAY - 1);
+        Socket resumed = web.stream("accounts=" + buyer + "&cursor=" + later.cursor);
+
+        assertThat(listedState(pair)).isEqualTo("auction");
+        for (Socket stream : List.of(earlier, later, resumed)) {
+            assertThat(noticedState(stream, pair, A_DAY - 1)).isEqualTo("auction");
+        }
+
+        venue.operator().operate(new SetPairState(pair.id(), PairState.OPEN));
+        later.sync();
+        guard(pair, A_DAY - 2);
+
+        assertThat(listedState(pair)).isEqualTo("open");
+        assertThat(noticedState(later, pair, A_DAY - 2)).isEqualTo("open");
+    }
+
+    @Test
     void aStockFixEngineListsThePairsWithTheirTerms() throws Exception {
         List<String> added =
                 Stream.generate(venue::newPair).limit(11).map(Pair::name).toList();
@@ -290,6 +318,26 @@ class AuctionsTest {
     private void guard(Pair pair, int pauseMillis) {
         venue.operator()
                 .operate(new SetProtection(pair.id(), Protection.NONE.with(new Breaker(1000, A_DAY, pauseMillis))));
+    }
+
+    private String listedState(Pair pair) {
+        return web.get("/v1/listing")
+                .is(200, "{}")
+                .at("/pairs/" + pair.id() + "/state")
+                .asString();
+    }
+
+    /** In the news of the breaker with this pause. */
+    private static String noticedState(Socket stream, Pair pair, int pauseMillis) throws InterruptedException {
+        JsonNode wanted =
+                Jsons.parse(Jsons.quote("{'pair':'" + pair.name() + "','breaker_pause_ms':" + pauseMillis + "}"));
+        while (true) {
+            for (JsonNode notice : stream.next().path("notices")) {
+                if (Jsons.has(notice, wanted)) {
+                    return notice.required("state").asString();
+                }
+            }
+        }
     }
 
     private ClientOptions options() {

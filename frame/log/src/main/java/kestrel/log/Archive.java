@@ -1,7 +1,12 @@
 package kestrel.log;
 
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class Archive {
     /** The folder of the backups, beside those of the logs. */
     public static final String BACKUPS = "backups";
+
+    /** The ending of the mark that {@link #dropBefore} leaves. */
+    public static final String DROPPED = ".dropped";
+
+    private static final Pattern DROP_MARK = Pattern.compile("(00[0-9]{18})\\.([0-9a-f]{8})" + Pattern.quote(DROPPED));
 
     /** A listing is used once more for each so many files, which keeps its cost to a millisecond or two a use. */
     private static final int FILES_PER_USE = 1000;
@@ -169,10 +179,32 @@ public final class Archive {
         return ArchiveWriter.ofNewFile(stored, folder.file(processName + suffix), first, changesFiles());
     }
 
-    /** Deletes the files that start before a position, where files can be deleted. */
+    /** Deletes the files before this one, where files can be deleted. A mark first says that they are not lost. */
     public void dropBefore(Segments stored, long start) {
-        if (changesFiles()) {
-            List.copyOf(stored.starts().headSet(start, false)).forEach(file -> stored.remove(file, null));
+        Cursor kept = changesFiles() ? stored.startCursor(start) : null;
+        if (kept == null) {
+            return;
         }
+        // It is empty, for a full disk. It is not renamed, since other copies may be moving it too.
+        folder.disk().create(dropMark(kept)).close();
+        folder.sync();
+        List.copyOf(stored.starts().headSet(start, false)).forEach(file -> stored.remove(file, null));
+        dropMarks().filter(old -> old.position() < start).map(this::dropMark).forEach(folder.disk()::delete);
+    }
+
+    /** What it lacks before this was deleted on purpose. */
+    public Cursor droppedBefore() {
+        return dropMarks().max(Comparator.comparingLong(Cursor::position)).orElse(Cursor.START);
+    }
+
+    private Stream<Cursor> dropMarks() {
+        return folder.disk().list(folder.path()).stream()
+                .map(DROP_MARK::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Cursor(Long.parseLong(name.group(1)), HexFormat.fromHexDigits(name.group(2))));
+    }
+
+    private String dropMark(Cursor kept) {
+        return folder.numbered(kept.position(), "." + HexFormat.of().toHexDigits(kept.chain()) + DROPPED);
     }
 }

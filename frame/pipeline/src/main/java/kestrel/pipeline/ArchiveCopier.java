@@ -24,6 +24,8 @@ final class ArchiveCopier {
 
     /** A process may hold dozens of shards. */
     private static final long SHARD_VISIT_NANOS = 30 * VISIT_NANOS;
+    /** The archive's checks also survey it, but may be days apart. */
+    private static final long SURVEY_NANOS = 360 * VISIT_NANOS;
     /** A sealed segment is copied and synced in pieces of this size, and a log's sync can wait behind one. */
     static final int PIECE_BYTES = 64 * 1024;
 
@@ -46,6 +48,7 @@ final class ArchiveCopier {
     private final boolean isLedger;
     private final ArchiveGuard guard;
     private final ArchiveScrubber scrubber;
+    private final ArchiveLandmarks landmarks;
     private final Supplier<@Nullable ArchivePolicy> policies;
     private final Block scratch;
     /** Those who wait for the next try. */
@@ -61,6 +64,11 @@ final class ArchiveCopier {
     /** Until then, a shard copies only sealed segments, which its log is waiting to trim. */
     private long tailAt;
 
+    /** Only the worker uses it. */
+    private long surveyAt = Long.MIN_VALUE;
+    /** The worker has dropped the files before this for want of room. */
+    private volatile long shedBefore;
+
     private boolean knowsOfClaim;
     private boolean busy;
 
@@ -70,12 +78,14 @@ final class ArchiveCopier {
             Archive archive,
             ArchiveGuard guard,
             ArchiveScrubber scrubber,
+            ArchiveLandmarks landmarks,
             Supplier<@Nullable ArchivePolicy> policies) {
         this.host = host;
         this.store = store;
         this.archive = archive;
         this.guard = guard;
         this.scrubber = scrubber;
+        this.landmarks = landmarks;
         this.policies = policies;
         kind = ArchiveKind.of(store.service());
         isLedger = kind == ArchiveKind.LEDGER;
@@ -198,6 +208,10 @@ final class ArchiveCopier {
                 if (!isThere) {
                     return new Result.Away();
                 }
+                if (reached != null && nowNanos >= surveyAt) {
+                    landmarks.survey(policy);
+                    surveyAt = nowNanos + SURVEY_NANOS;
+                }
                 return reached == null ? new Result.Unreadable(position) : new Result.Stored(position, reached);
             } catch (UncheckedIOException e) {
                 return new Result.Failed(String.valueOf(e.getMessage()));
@@ -212,6 +226,7 @@ final class ArchiveCopier {
             Segments files = archive.segments();
             Cursor kept = policy.keptFrom(files, roomy);
             if (kept != null && files.starts().lower(kept.position()) != null) {
+                shedBefore = roomy ? shedBefore : kept.position();
                 archive.dropBefore(files, kept.position());
                 return true;
             }
@@ -233,6 +248,10 @@ final class ArchiveCopier {
     }
 
     private void take(Result result, boolean isCurrent) {
+        if (shedBefore > 0) {
+            scrubber.onShed(shedBefore);
+            shedBefore = 0;
+        }
         String problem = "";
         switch (result) {
             case Result.Stored(long from, Cursor reached) -> {

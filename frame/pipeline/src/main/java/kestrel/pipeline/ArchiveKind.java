@@ -10,7 +10,7 @@ enum ArchiveKind {
     LEDGER(Duration.ZERO, Duration.ZERO),
     /** It cannot be made again, so its archive follows each commit. */
     FUNDS(Duration.ofSeconds(1), Duration.ofSeconds(10)),
-    /** The record of orders. No recovery needs it, so it follows at leisure, and a twin is whole without it. */
+    /** The record of orders. No recovery needs it, so it follows at leisure. */
     SHARD(Duration.ofSeconds(10), Duration.ofSeconds(30));
 
     private final Duration folderPace;

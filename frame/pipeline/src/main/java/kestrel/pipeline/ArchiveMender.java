@@ -66,10 +66,7 @@ final class ArchiveMender {
         for (String peer : peers) {
             ask(peer, origin, Long.MAX_VALUE, answer -> {
                 if (answer != null && answer.hasRemaining()) {
-                    starts.add(
-                            answer.u8() == CopyServer.BLOCK
-                                    ? origin
-                                    : Remains.read(answer).next());
+                    starts.add(startIn(answer, origin));
                 } else {
                     isUnsure[0] |= answer != null;
                 }
@@ -81,6 +78,19 @@ final class ArchiveMender {
                 }
             });
         }
+    }
+
+    /** Finds where one copy's record starts, or gives null if it does not say. */
+    void askStart(String peer, Cursor origin, Consumer<@Nullable Cursor> done) {
+        ask(
+                peer,
+                origin,
+                Long.MAX_VALUE,
+                answer -> done.accept(answer != null && answer.hasRemaining() ? startIn(answer, origin) : null));
+    }
+
+    private static Cursor startIn(Decoder answer, Cursor origin) {
+        return answer.u8() == CopyServer.BLOCK ? origin : Remains.read(answer).next();
     }
 
     private void ask(String peer, Cursor from, long end, Consumer<@Nullable Decoder> answer) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * dropped for lost.
  *
  * @param expiredMicros the record before this time may go
- * @param sinceMicros when this copy began to keep a record. What it has from before may have holes, as after an upgrade
+ * @param sinceMicros from when this copy has recorded the log, or has been given all of it. What it has from before may have holes, as after an upgrade
  */
 record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long expiredMicros, long sinceMicros) {
     private static final long NOTHING = Long.MAX_VALUE;
@@ -87,7 +87,7 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         for (int low = 0, high = starts.size() - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
             Cursor start = files.startCursor(starts.get(middle));
-            if (start != null && (start.position() <= bySize || beginsBefore(files, start, expiredMicros))) {
+            if (start != null && (start.position() <= bySize || microsAt(files, start) < expiredMicros)) {
                 found = start;
                 low = middle + 1;
             } else {
@@ -108,10 +108,17 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
                 - (roomy ? mostBytes : Math.min(mostBytes, (end - files.starts().first()) / 2));
     }
 
-    private static boolean beginsBefore(Segments files, Cursor start, long micros) {
+    /** The time of a file's first entry, or {@link Long#MAX_VALUE} if that cannot be read. It blocks. */
+    static long microsAt(Segments files, Cursor start) {
         Block block = new Block(0);
         return files.readAfter(start, Long.MAX_VALUE, PROBE_BYTES, block)
-                && Stamp.micros(new Entry().read(block, start.position()).stamp()) < micros;
+                ? Stamp.micros(new Entry().read(block, start.position()).stamp())
+                : Long.MAX_VALUE;
+    }
+
+    /** Whether it keeps a record whose start is not the log's origin for ever. */
+    boolean expires() {
+        return !forGood && keepsRecord();
     }
 
     private boolean keepsRecord() {

@@ -22,7 +22,7 @@ final class ArchiveReader {
      *
      * @param end where the next file starts
      * @param fileEnd where the damaged file ends. A patch hides the rest of that file, so it must cover it
-     * @param isOwed false if it is from before this copy began to keep a record
+     * @param isOwed false if it is from before this copy began to keep a record, or was dropped on purpose
      */
     record Gap(Cursor first, long end, long fileEnd, boolean isOwed) {}
 
@@ -78,7 +78,9 @@ final class ArchiveReader {
             long fileEnd = listed.fileEnd(from.position());
             long gapEnd = Math.min(next == null ? Long.MAX_VALUE : next, Math.max(end, fileEnd));
             Cursor owed = policy.owed().checkedFrom(listed);
-            return new Gap(from, gapEnd, fileEnd, owed == null || owed.position() <= from.position());
+            long owedFrom = Math.max(
+                    owed == null ? 0 : owed.position(), archive.droppedBefore().position());
+            return new Gap(from, gapEnd, fileEnd, owedFrom <= from.position());
         }
         return none(block.endCursor());
     }

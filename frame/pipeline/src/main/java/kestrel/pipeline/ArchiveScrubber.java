@@ -42,6 +42,8 @@ final class ArchiveScrubber {
     private final ArchiveGuard guard;
     private final Archive archive;
     private final VerifiedPoint point;
+    private final ArchiveLandmarks landmarks;
+    private final RetiredRecords retired;
     private final Supplier<@Nullable ArchivePolicy> policies;
     private final Runnable onGap;
     private final ArchiveMender mender;
@@ -61,6 +63,9 @@ final class ArchiveScrubber {
     private long ownStart;
 
     private boolean startsAtOrigin = true;
+    /** Whether entries before the start would be wanted, should a copy turn up that has them. */
+    private boolean wantsEarlier;
+
     private boolean hasPassed;
     private long passEnd;
     private volatile long logStart;
@@ -83,6 +88,7 @@ final class ArchiveScrubber {
             Archive archive,
             ArchiveGuard guard,
             Folder marks,
+            ArchiveLandmarks landmarks,
             Supplier<@Nullable ArchivePolicy> policies,
             Runnable onGap) {
         this.host = host;
@@ -95,6 +101,8 @@ final class ArchiveScrubber {
         reader = new ArchiveReader(archive);
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
         mender = new ArchiveMender(host, store, archive, guard);
+        this.landmarks = landmarks;
+        retired = new RetiredRecords(store, mender);
     }
 
     boolean hasGap() {
@@ -107,10 +115,33 @@ final class ArchiveScrubber {
 
     /** Whether the archive has a gap that another copy may fill, or could not be reached when it was last tried. */
     boolean isLacking() {
-        return mending
-                || unreachable
-                || !losses.values().stream()
-                        .allMatch(loss -> loss.lost().witnesses().containsAll(store.peers()));
+        return isFilling() || unreachable || !losses.values().stream().allMatch(this::isConfirmed);
+    }
+
+    private boolean isConfirmed(Loss loss) {
+        return loss.lost().witnesses().containsAll(store.peers());
+    }
+
+    /** Whether it is taking entries from the other copies, or trying to. */
+    boolean isFilling() {
+        return mending || earlierOffer() != null;
+    }
+
+    /** Whether the start takes account of a retired twin's record. If not, that twin is asked. */
+    boolean hasConsidered(String retiredTwin) {
+        return !wantsEarlier || retired.hasHeard(retiredTwin);
+    }
+
+    private @Nullable Cursor earlierOffer() {
+        return wantsEarlier ? retired.startBefore(start) : null;
+    }
+
+    /** The files before a position have been dropped for want of room. */
+    void onShed(long position) {
+        if (position > start) {
+            start = position;
+            wantsEarlier = true;
+        }
     }
 
     /** How far the archive has been read back from its start, with no gap found since but those that no copy can fill. */
@@ -153,11 +184,15 @@ final class ArchiveScrubber {
             cursor = null;
         }
         logStart = log.start();
+        Cursor offered = earlierOffer();
         ArchivePolicy policy = policies.get();
         if (policy == null || policy.heldFrom() == Long.MAX_VALUE) {
             dueAt = Upkeep.nextTick(nowNanos);
         } else if (cursor == null) {
             begin(nowNanos, policy, log, end);
+        } else if (offered != null) {
+            ownStart = Math.max(ownStart, start);
+            beginAt(offered, offered.equals(store.origin()), end);
         } else if (isPointStale()) {
             movePoint(cursor);
         } else if (!mending && !failedReads.isEmpty()) {
@@ -238,10 +273,11 @@ final class ArchiveScrubber {
             return;
         }
         busy = true;
-        onWorker(() -> reader.start(policy, origin, log.segments()), own -> {
+        onWorker(() -> expectedStart(policy, policy, origin, log), own -> {
             Consumer<Start> begin = found -> {
                 if (found.isFinal() || hasPassed) {
                     ownStart = own.cursor().position();
+                    wantsEarlier = !own.isFinal() && found.cursor().position() > origin.position();
                     beginAt(found.cursor(), found.cursor().position() <= origin.position(), end);
                 } else {
                     retryLater();
@@ -255,8 +291,17 @@ final class ArchiveScrubber {
         });
     }
 
+    /** It blocks. */
+    private Start expectedStart(ArchivePolicy policy, ArchivePolicy checked, Cursor origin, Log log) {
+        Start expected = landmarks.expected(policy, reader.start(checked, origin, log.segments()));
+        return expected.cursor().position() <= origin.position() ? new Start(origin, true) : expected;
+    }
+
     private void beginAt(Cursor first, boolean isOrigin, long end) {
         boolean lacked = lacksStart(policies.get());
+        if (start != Long.MAX_VALUE && first.position() < start) {
+            verified = first.position();
+        }
         cursor = first;
         firstCursor = first;
         start = first.position();
@@ -283,6 +328,9 @@ final class ArchiveScrubber {
         cursor = from;
         // What this copy adds meanwhile it reads back itself, so a pass need not chase a growing log.
         if (from.position() >= (verified < end ? end : Math.min(end, passEnd))) {
+            if (passStartedAt >= 0 && policy.expires()) {
+                rememberFiles(policy);
+            }
             finishPass(nowNanos);
             dueAt = Upkeep.nextTick(nowNanos);
             retryLoss(policy, end);
@@ -315,6 +363,19 @@ final class ArchiveScrubber {
         });
     }
 
+    private void rememberFiles(ArchivePolicy policy) {
+        Cursor wholeFrom = losses.isEmpty()
+                ? firstCursor
+                : losses.lastEntry().getValue().lost().next();
+        host.tryArchive(
+                () -> {
+                    landmarks.survey(policy);
+                    landmarks.onWholeFrom(policy, wholeFrom);
+                    return true;
+                },
+                _ -> {});
+    }
+
     private void finishPass(long nowNanos) {
         unreachable = false;
         mending = false;
@@ -332,7 +393,7 @@ final class ArchiveScrubber {
     /** A file may have been put back, here or with another copy, and a new copy has yet to be asked. */
     private void retryLoss(ArchivePolicy policy, long end) {
         Loss loss = Stream.concat(losses.tailMap(lastRetried, false).values().stream(), losses.values().stream())
-                .filter(Loss::isOwed)
+                .filter(known -> known.isOwed() || !isConfirmed(known))
                 .findFirst()
                 .orElse(null);
         if (loss == null) {
@@ -395,7 +456,7 @@ final class ArchiveScrubber {
             return;
         }
         ArchivePolicy owed = policy.owed();
-        host.tryArchive(() -> reader.start(owed, origin, log.segments()).cursor(), first -> {
+        host.tryArchive(() -> expectedStart(policy, owed, origin, log).cursor(), first -> {
             if (first.isEmpty()) {
                 done.accept(Damage.UNREACHABLE);
             } else if (first.get().position() > Math.max(origin.position(), policy.requiredFrom())) {

@@ -7,6 +7,7 @@ import kestrel.log.Block;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Mark;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
@@ -32,16 +33,14 @@ final class Archiver {
     private final boolean forGood;
     private final Tuning tuning;
     private final Mark stored;
-    private final Mark since;
+    private final ArchiveLandmarks landmarks;
     private final ArchiveScrubber scrubber;
     private final ArchiveCopier copier;
-    private volatile long sinceMicros;
     private boolean finished;
 
     Archiver(Host host, Store<?> store, Archive archive, Folder marks) {
         this.host = host;
         this.store = store;
-        sinceMicros = Math.max(0, host.platform().wallMicros());
         kind = ArchiveKind.of(store.service());
         isLedger = kind == ArchiveKind.LEDGER;
         boolean keepsAll = host.tuning().get(Setting.ARCHIVE_FUNDS_LOG) != 0;
@@ -51,10 +50,11 @@ final class Archiver {
                 host.tuning().get(Setting.ARCHIVE_FUNDS_BYTES), kind == ArchiveKind.SHARD ? SHARD_SHARES : 1);
         tuning = host.tuning().with(Setting.ARCHIVE_FUNDS_BYTES, keepsAll ? 0 : mostBytes);
         stored = new Mark(marks, ArchiveVisits.MARK);
-        since = new Mark(marks, ".recording");
+        landmarks =
+                new ArchiveLandmarks(archive, marks, Math.max(0, host.platform().wallMicros()));
         ArchiveGuard guard = new ArchiveGuard(archive, host.archiveVisits, forGood ? stored : null, isLedger);
-        scrubber = new ArchiveScrubber(host, store, archive, guard, marks, this::policy, this::doubt);
-        copier = new ArchiveCopier(host, store, archive, guard, scrubber, this::policy);
+        scrubber = new ArchiveScrubber(host, store, archive, guard, marks, landmarks, this::policy, this::doubt);
+        copier = new ArchiveCopier(host, store, archive, guard, scrubber, landmarks, this::policy);
         access = new ArchiveAccess(host, archive, guard, scrubber, kind, new Block(ArchiveCopier.PIECE_BYTES));
     }
 
@@ -65,17 +65,16 @@ final class Archiver {
         }
         stored.clear();
         if (host.tuning().get(Setting.ARCHIVE_FUNDS_DAYS) == 0) {
-            since.clear();
-        } else if (since.get().isEmpty()) {
-            since.set(sinceMicros);
+            landmarks.forget();
+        } else {
+            landmarks.open();
         }
-        sinceMicros = since.get().orElse(sinceMicros);
     }
 
     /** It blocks. */
     void deleteMarks() {
         stored.clear();
-        since.clear();
+        landmarks.forget();
     }
 
     /** Null while the service does not know its scope. */
@@ -85,7 +84,7 @@ final class Archiver {
         // One clock that is wrong must not expire anything.
         long nowMicros = Math.min(host.platform().wallMicros(), source == null ? 0 : Stamp.micros(source.watermark()));
         long expiredMicros = nowMicros - host.tuning().recordMicros();
-        return scope == null ? null : new ArchivePolicy(forGood, tuning, scope, expiredMicros, sinceMicros);
+        return scope == null ? null : new ArchivePolicy(forGood, tuning, scope, expiredMicros, landmarks.sinceMicros());
     }
 
     private void doubt() {
@@ -113,9 +112,8 @@ final class Archiver {
         out.add(Vital.ARCHIVE_WAITING_SEGMENTS, store.service(), waiting);
     }
 
-    /** For a log that is whole. */
-    Wholeness wholeness(Log log) {
-        return kind == ArchiveKind.SHARD ? Wholeness.WHOLE : judge(log);
+    boolean hasConsidered(String retiredTwin) {
+        return scrubber.hasConsidered(retiredTwin);
     }
 
     void suspect(long position) {
@@ -125,10 +123,11 @@ final class Archiver {
     /** See {@link Store#confirmsLack}. */
     boolean confirmsLack(Log log, List<Long> holes) {
         holes.forEach(scrubber::suspect);
-        return judge(log).isWhole() && holes.stream().noneMatch(scrubber::expects);
+        return wholeness(log).isWhole() && holes.stream().noneMatch(scrubber::expects);
     }
 
-    private Wholeness judge(Log log) {
+    /** For a log that is whole. */
+    Wholeness wholeness(Log log) {
         ArchivePolicy policy = policy();
         if (policy == null) {
             return Wholeness.ARCHIVE_UNCHECKED;
@@ -159,7 +158,12 @@ final class Archiver {
     /** Reads all that the archive keeps, and describes where that fails; an empty text means nowhere. */
     void verify(Log log, Consumer<String> done) {
         ArchivePolicy policy = policy();
-        Runnable read = () -> scrubber.verify(log, copier.handedOver(log), done);
+        // A twin's older record may be with retired twins alone, which no audit asks.
+        Runnable read = () -> scrubber.verify(
+                log,
+                copier.handedOver(log),
+                gap -> done.accept(
+                        gap.isEmpty() && kind == ArchiveKind.SHARD && scrubber.isFilling() ? Damage.NOT_READY : gap));
         if (policy != null && needsNothing(policy)) {
             done.accept("");
         } else if (isLedger || (copier.failure() == null && copier.archivedEnd() > 0)) {

@@ -101,7 +101,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     public boolean onOffer(String process) {
         // It may have what all the others lack.
         retiredPeers.add(process);
-        boolean whole = isLive() && store.isWhole();
+        boolean whole = isLive() && store.canSpare(process);
         if (whole) {
             retiredPeers.clear();
         }

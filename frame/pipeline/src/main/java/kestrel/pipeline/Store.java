@@ -617,6 +617,11 @@ public final class Store<M extends StateMachine> {
         return wholeness().isWhole();
     }
 
+    /** The same, for a retired twin, whose record may reach further back than any other's. Call it until it can. */
+    boolean canSpare(String retiredTwin) {
+        return (archiver == null || archiver.hasConsidered(retiredTwin)) && isWhole();
+    }
+
     /** Whether its log has been read back, with no damage found since. */
     public boolean hasWholeLog() {
         return scrubber != null && scrubber.isWhole();

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import kestrel.log.Archive;
+import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -47,13 +52,7 @@ class ArchiveReaderTest {
     void aBucketThatHasDroppedAllOfAQuietLogLacksItOnlyIfItHasNotExpired(boolean hasExpired) {
         Folder log = new Folder(new SimDisk(new SplittableRandom(1)), "shard-0", 1);
         Log.create(log, Stamp.at(100), new Encoder().u8(1));
-        SimDisk empty = new SimDisk(new SplittableRandom(1));
-        Disk bucket = (Disk) Proxy.newProxyInstance(
-                Disk.class.getClassLoader(),
-                new Class<?>[] {Disk.class},
-                (_, method, arguments) -> method.getName().equals("canChangeFiles")
-                        ? false
-                        : MethodHandles.lookup().unreflect(method).bindTo(empty).invokeWithArguments(arguments));
+        Disk bucket = emptyBucket();
         ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, "shard-0", 1), "a"));
         ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, hasExpired ? 101 : 100, 0);
 
@@ -61,5 +60,38 @@ class ArchiveReaderTest {
 
         assertThat(reader.check(policy, first, Long.MAX_VALUE).first().position() > 0)
                 .isEqualTo(hasExpired);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 6, 7})
+    void aBucketMissesItsFirstObjectsFromTheOldestThatHasNotExpired(int firstDayKept) {
+        Folder objects = new Folder(emptyBucket(), Tape.FUNDS, 1);
+        Archive archive = Archive.ofTail(objects, "a");
+        Rig rig = new Rig(1);
+        Tape tape = rig.tape("a", Tape.FUNDS);
+        List<Cursor> days = new ArrayList<>(List.of(Cursor.START));
+        for (int day = 1; day <= 9; day++) {
+            tape.record(LongStream.of(Stamp.at(TimeUnit.DAYS.toMicros(day))));
+            rig.runMillis(1000);
+            Segments log = Objects.requireNonNull(tape.store().log()).segments();
+            days.add(Objects.requireNonNull(archive.extend(log, days.getLast(), tape.visible(), new Block(512))));
+        }
+        ArchiveLandmarks landmarks = new ArchiveLandmarks(archive, tape.host.folder("marks"), 0);
+        landmarks.survey(new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0));
+
+        ArchivePolicy later =
+                new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, TimeUnit.DAYS.toMicros(firstDayKept), 0);
+        ArchiveReader.Start seventhDay = new ArchiveReader.Start(days.get(6), false);
+        assertThat(landmarks.expected(later, seventhDay).cursor()).isEqualTo(days.get(firstDayKept - 1));
+    }
+
+    private static Disk emptyBucket() {
+        SimDisk empty = new SimDisk(new SplittableRandom(1));
+        return (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> method.getName().equals("canChangeFiles")
+                        ? false
+                        : MethodHandles.lookup().unreflect(method).bindTo(empty).invokeWithArguments(arguments));
     }
 }

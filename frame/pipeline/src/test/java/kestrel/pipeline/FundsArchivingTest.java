@@ -143,6 +143,7 @@ class FundsArchivingTest {
         record(3);
 
         assertThat(first(ofA)).isBetween(a().visible() / 2 - 600, a().visible() / 2);
+        assertThat(verify()).isEmpty();
         assertThat(vital(Vital.ARCHIVE_FAILING)).isZero();
     }
 
@@ -241,6 +242,66 @@ class FundsArchivingTest {
         assertThat(verify()).contains("cannot be read");
         rig.await(() -> readable(ofA, Cursor.START) == a().visible());
         assertThat(ofA.files(Tape.FUNDS)).isEqualTo(ofB.files(Tape.FUNDS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "2, 1000", "32, 1"})
+    void theLossOfTheOldestFilesIsNoExpiryUntilTheirDaysAreOver(int day, int lostFiles) {
+        start(true);
+        recordOnDay(1);
+        recordOnDay(day);
+        long first = first(ofA);
+        files(ofA).starts().stream().limit(lostFiles).map(files(ofA)::path).forEach(ofA::delete);
+
+        assertThat(verify()).isEqualTo(Damage.gapAt(first));
+        start(true);
+        awaitAll(Wholeness.ARCHIVE_LOSS);
+        assertThat(vital(Vital.ARCHIVE_DAMAGED)).isPositive();
+
+        recordOnDay(day + 31);
+        assertThat(verify()).isEmpty();
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void anArchiveWithNoLandmarksPassesAndIsWatchedFromThenOn() {
+        start(true);
+        recordOnDay(1);
+        long lastOfFirstDay = files(ofA).starts().last();
+        recordOnDay(2);
+        for (String name : NAMES) {
+            rig.world.host(name).kill();
+            SimDisk data = rig.world.host(name).disk();
+            data.files(Store.marksPath(Tape.FUNDS)).stream()
+                    .filter(file -> file.endsWith(ArchiveVisits.MARK) || file.endsWith(".recording"))
+                    .forEach(data::delete);
+        }
+        files(ofA).starts().headSet(lastOfFirstDay).stream()
+                .map(files(ofA)::path)
+                .forEach(ofA::delete);
+        start(true);
+        awaitAll(Wholeness.WHOLE);
+        assertThat(verify()).isEmpty();
+
+        long first = first(ofA);
+        ofA.rename(files(ofA).path(first), Tape.FUNDS + "/elsewhere");
+        assertThat(verify()).isEqualTo(Damage.gapAt(first));
+        rig.await(() -> a().status().wholeness() == Wholeness.ARCHIVE_LOSS);
+        ofA.rename(Tape.FUNDS + "/elsewhere", files(ofA).path(first));
+        awaitAll(Wholeness.WHOLE);
+    }
+
+    @Test
+    void whatHasExpiredIsNotMissedOnceTheDaysAreRaised() {
+        start(true);
+        recordOnDay(1);
+        recordOnDay(32);
+        rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_DAYS, 90));
+
+        start(true);
+        awaitAll(Wholeness.WHOLE);
+        assertThat(first(ofA)).isPositive();
+        assertThat(verify()).isEmpty();
     }
 
     @Test
@@ -359,6 +420,7 @@ class FundsArchivingTest {
 
     @Test
     void anArchiveThatHasLostWhatFollowsTheBackupSaysSoUntilTheNext() {
+        rig.tune(BACKUPS_ONLY);
         start(true);
         backUp();
         record(200);

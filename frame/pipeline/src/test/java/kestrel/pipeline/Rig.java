@@ -73,7 +73,7 @@ public final class Rig {
         return tape(process, Tape.FUNDS, archive);
     }
 
-    private Tape tape(String process, String service, @Nullable Disk archive) {
+    Tape tape(String process, String service, @Nullable Disk archive) {
         Tape tape = world.host(process)
                 .start(platform -> new Tape(
                         new Mesh(platform, tuned, process), world.host(process).disk(), service, archive));

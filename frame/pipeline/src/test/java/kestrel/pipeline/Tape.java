@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -15,6 +16,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
@@ -75,6 +77,7 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     boolean lostLog;
     boolean hasPeer = true;
+    List<String> retiredPeers = List.of();
     boolean snapshots = true;
     int stateBytes;
 
@@ -88,14 +91,12 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
         if (archiveDisk == null) {
             host = new Host(mesh, disk);
         } else {
+            boolean isLedger = service.equals(ServiceNames.SETTLEMENT);
             Folder archived = new Folder(
-                    archiveDisk,
-                    service.equals(FUNDS) ? FUNDS : "ledger",
-                    mesh.spec().id());
+                    archiveDisk, isLedger ? "ledger" : service, mesh.spec().id());
             host = new Host(mesh, new Folder(disk, "", mesh.spec().id()), archived);
             host.visitArchive();
-            archive =
-                    service.equals(FUNDS) ? Archive.ofTail(archived, mesh.self()) : new Archive(archived, mesh.self());
+            archive = isLedger ? new Archive(archived, mesh.self()) : Archive.ofTail(archived, mesh.self());
         }
         store = new Store<>(
                 host,
@@ -248,7 +249,10 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
 
     @Override
     public List<String> peers() {
-        return hasPeer ? List.of(mesh.self().equals("a") ? "b" : "a") : List.of();
+        return hasPeer
+                ? Stream.concat(Stream.of(mesh.self().equals("a") ? "b" : "a"), retiredPeers.stream())
+                        .toList()
+                : List.of();
     }
 
     @Override

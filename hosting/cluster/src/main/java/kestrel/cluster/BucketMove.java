@@ -98,6 +98,9 @@ public final class BucketMove {
                         : unlessExpired(from.path(start), () -> upload(from, start, to, true));
                 copied += isCopied ? 1 : 0;
             }
+            local.list(log).stream()
+                    .filter(name -> name.endsWith(Archive.DROPPED))
+                    .forEach(name -> uploadFile(log + "/" + name));
         }
         filesIn(Checkpoints.FOLDER).stream()
                 .filter(name -> name.endsWith(".snapshot"))

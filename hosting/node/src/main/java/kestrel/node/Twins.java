@@ -110,8 +110,9 @@ final class Twins implements Agent {
         return indexesOf(DerivedService::isLive);
     }
 
+    /** Placing a twin elsewhere deletes nothing, so it does not wait for a shard's record of orders. {@link Handover} does. */
     List<Integer> wholeIndexes() {
-        return indexesOf(service -> service.isLive() && service.store().isWhole());
+        return indexesOf(service -> service.isLive() && !service.store().isMending());
     }
 
     List<MemoryUse.Twin> sizes() {

@@ -33,6 +33,9 @@ public enum Wholeness {
 
     /** The rest of a sentence about a copy. */
     public String describe(String service) {
-        return words.formatted(service.equals(ServiceNames.SETTLEMENT) ? "the ledger" : "the funds log");
+        return words.formatted(
+                service.equals(ServiceNames.SETTLEMENT)
+                        ? "the ledger"
+                        : ServiceNames.isShard(service) ? "the record of orders" : "the funds log");
     }
 }

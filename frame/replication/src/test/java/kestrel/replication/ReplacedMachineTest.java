@@ -107,6 +107,22 @@ class ReplacedMachineTest {
         trio.assertGoesOnFrom(committed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
+    void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
+        trio.host("a").jumpWallClock(Duration.ofSeconds(atA));
+        trio.host("c").jumpWallClock(Duration.ofSeconds(atC));
+        trio.host("b").cutPower();
+        trio.runSeconds(60);
+        List.of("a", "c").forEach(name -> trio.host(name).cutPower());
+        trio.runSeconds(15);
+        List.of("a", "c").forEach(trio::start);
+        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+        replaceWithAMemberOut();
+
+        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+    }
+
     @Test
     void aSuccessorThatHasCountedRestartsWithoutAMemberThatIsOut() {
         trio.host("c").cutPower();

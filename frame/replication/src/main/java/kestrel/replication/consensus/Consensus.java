@@ -47,6 +47,7 @@ public final class Consensus {
     private @Nullable FollowerFeed successor;
 
     private long handOverBy;
+    private long timedCommit;
 
     private List<Incarnation> incarnations;
 
@@ -236,6 +237,7 @@ public final class Consensus {
         }
         if (leader != null) {
             leader.advanceCommit(nowNanos);
+            timeCommit(current);
             if (leader.hasNoEntry() && !couldServe.getAsBoolean()) {
                 // It stood only to give its log to a member that can serve.
                 handOver(_ -> true, nowNanos);
@@ -245,6 +247,7 @@ public final class Consensus {
         if (follower != null) {
             long syncAt = syncPace.flush(current.log, recovery != null, nowNanos);
             follower.step(nowNanos, recovery == null, recovery == null && syncPace.isAtLeisure());
+            timeCommit(current);
             return Math.min(syncAt, follower.heardAt() + group.patience.nanos(nowNanos));
         }
         current.log.flush();
@@ -271,6 +274,13 @@ public final class Consensus {
         } else if (group.mayLackMoves() && isCurrent()) {
             group.onToldOfAllMoves();
         }
+    }
+
+    private void timeCommit(ReplicatedLog current) {
+        if (current.commit() != timedCommit && !current.allCountAtCommit() && isCurrent()) {
+            PairLease.onCommit(group, current);
+        }
+        timedCommit = current.commit();
     }
 
     private long passLead(FollowerFeed to, ReplicatedLog current, long nowNanos) {

@@ -57,6 +57,7 @@ public final class Group {
     private long recoveredAs;
 
     private boolean mayLackMoves;
+    private long skewMicros;
     private Whereabouts whereabouts = Whereabouts.NONE;
     private List<Whereabouts.Incarnation> incarnations = List.of();
 
@@ -87,6 +88,7 @@ public final class Group {
             boolean wasRefilling = saved.hasRemaining() && saved.flag();
             mayLackMoves = !saved.hasRemaining() || saved.flag();
             recoveredAs = saved.hasRemaining() ? saved.varint() : 0;
+            skewMicros = saved.hasRemaining() ? saved.signed() : 0;
             if (wasRefilling) {
                 setRefilling(true);
                 record(term, votedFor);
@@ -145,6 +147,17 @@ public final class Group {
         record(term, votedFor);
     }
 
+    /** About how far this wall clock was ahead of the log's stamps, when a member was last out. */
+    long skewMicros() {
+        return skewMicros;
+    }
+
+    /** Blocks until it is durable. */
+    void keepSkew(long micros) {
+        skewMicros = micros;
+        record(term, votedFor);
+    }
+
     /** Which machine this member takes each of the three to be. */
     List<Whereabouts.Incarnation> incarnations() {
         Whereabouts now = host.mesh().whereabouts();
@@ -185,7 +198,8 @@ public final class Group {
                         .signed(votedFor)
                         .flag(false)
                         .flag(mayLackMoves)
-                        .varint(recoveredAs));
+                        .varint(recoveredAs)
+                        .signed(skewMicros));
     }
 
     public void note(String message) {

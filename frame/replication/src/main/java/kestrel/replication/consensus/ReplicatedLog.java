@@ -75,6 +75,10 @@ public final class ReplicatedLog {
         return marks[first].stamp;
     }
 
+    boolean allCountAtCommit() {
+        return marks[first].epoch == Membership.ALL.epoch(commitTerm());
+    }
+
     long commitTerm() {
         return Membership.term(marks[first].epoch);
     }

@@ -269,7 +269,10 @@ final class Calls {
             refuse(call, reason, "withdrawals are off until an operator opens the venue");
         } else if (reason == Reason.AT_CAPACITY && call.isTransfer()) {
             // So does this, since accounts and balances are never closed.
-            refuse(call, reason, "funds has no room for another account or balance until it gets more memory");
+            refuse(
+                    call,
+                    reason,
+                    "funds has no room for another account or balance of this key until it gets more memory");
         } else if (reason == Reason.AT_CAPACITY && call.call instanceof AccountCall.Timer) {
             // And this, until another timer ends.
             refuse(call, reason, "there is no room for another timer");

@@ -264,7 +264,7 @@ final class Admission {
                         state.notes.size() + (long) requests, capacity.limits().notedOrders())
                 && receipts.isAmpleFor(requests)
                 && capacity.books().isAmpleFor(requests, state)
-                && state.balances.size() < capacity.limits().balances();
+                && state.balanceShares.isAmple(capacity.limits());
     }
 
     /**
@@ -413,16 +413,20 @@ final class Admission {
     /** A fill cannot be refused, so the balance that it would open counts now. */
     boolean hasRoomFor(Throttle key, Request order) {
         int shard = state.pair(order.pair).shard();
-        BookRoom books = capacity.books();
         return state.shares.allowsOrder(
                         key.keyTag, state.places(), capacity.limits().openOrders())
-                && (!order.tif.canRest()
-                        || (books.allowsKey(shard, key.keyTag, state)
-                                && books.allowsOrder(shard, isNoted(order), state)))
-                && (state.balances.size() < capacity.limits().balances()
-                        || state.balances.find(
-                                        order.account, state.pair(order.pair).receivedAsset(order.side))
-                                != NONE);
+                && (!order.tif.canRest() || capacity.books().allows(key.keyTag, shard, isNoted(order), state))
+                && state.balanceShares.allowsBalance(
+                        key.keyTag, order.account, receivedAsset(order), capacity.limits());
+    }
+
+    /** For an order, or a quote that starts a ladder, that has been accepted. */
+    void chargeOpening(Throttle key, Request order) {
+        recorder.chargeOpening(key.keyTag, order.account, receivedAsset(order), capacity.limits());
+    }
+
+    private int receivedAsset(Request order) {
+        return state.pair(order.pair).receivedAsset(order.side);
     }
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */
@@ -481,6 +485,7 @@ final class Admission {
         if (counted) {
             recorder.charge(state.orders.find(order.account, order.clientOrderId), from.throttle.keyTag);
         }
+        chargeOpening(from.throttle, order);
         sweeps.onSent(from.throttle.keyTag, order, reach);
         return accepted;
     }
@@ -488,7 +493,7 @@ final class Admission {
     /** Whether room is so scarce that the order is charged to its key. */
     boolean isCounted(Request order, Pair pair) {
         return OrderShares.isCounted(state.places(), capacity.limits().openOrders())
-                || capacity.books().isCounted(pair.shard(), state)
+                || capacity.books().isCounted(pair.shard(), isNoted(order), state)
                 || (isNoted(order)
                         && OrderShares.isCounted(
                                 state.notes.size(), capacity.limits().notedOrders()));

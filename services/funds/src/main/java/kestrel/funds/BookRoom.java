@@ -8,7 +8,10 @@ import kestrel.state.BookPlaces;
 import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 
-/** Lets a shard use again the places for orders that it has, and make more only while each process that holds it has room. */
+/**
+ * Lets a shard use again the places for orders that it has, and make more only while each process that holds it has room. A key
+ * has a share of each process, and one of what each shard can have there, which is less once other books have grown.
+ */
 final class BookRoom {
     /** Of each process, this part is kept for its shards equally, so that a quiet one can always trade. */
     private static final int KEPT_PART = 16;
@@ -45,69 +48,85 @@ final class BookRoom {
                     .sum();
         }
 
-        boolean allows(int shard, boolean noted, FundsState state) {
-            long needed = 0;
-            boolean grows = false;
-            for (int i = 0; i < shards.length; i++) {
-                boolean own = shards[i] == shard;
-                long orders = Math.max(state.ordersOn(shards[i]), taken[i].orders()) + (own ? 1L : 0);
-                long notes = Math.max(state.notesOn(shards[i]), taken[i].notes()) + (own && noted ? 1L : 0);
-                grows |= own && (orders > places[i].orders() || (noted && notes > places[i].notes()));
-                needed += bytes(Math.max(places[i].orders(), orders), Math.max(places[i].notes(), notes));
+        /** Negative if the process does not hold it. */
+        int indexOf(int shard) {
+            int index = shards.length - 1;
+            while (index >= 0 && shards[index] != shard) {
+                index--;
             }
-            return !grows || needed <= mostBytes;
+            return index;
+        }
+
+        /** The places that the shard has free, and those that it could still make for orders of this kind. */
+        BookPlaces free(int shard, boolean noted, FundsState state) {
+            long spareBytes = mostBytes;
+            for (int i = 0; i < shards.length; i++) {
+                BookPlaces made = places[i].max(used(i, state));
+                spareBytes -= bytes(made.orders(), made.notes());
+            }
+            spareBytes = Math.max(0, spareBytes);
+            int own = indexOf(shard);
+            BookPlaces used = used(own, state);
+            long orders = Math.max(0, places[own].orders() - used.orders());
+            long notes = Math.max(0, places[own].notes() - used.notes());
+            // Such an order may need a new place of each kind.
+            long most = noted ? (spareBytes + bytes(orders, notes)) / bytes(1, 1) : Long.MAX_VALUE;
+            return new BookPlaces(
+                    Math.min(most, orders + spareBytes / bytes(1, 0)),
+                    Math.min(most, notes + spareBytes / bytes(0, 1)));
+        }
+
+        private BookPlaces used(int index, FundsState state) {
+            return new BookPlaces(state.ordersOn(shards[index]), state.notesOn(shards[index])).max(taken[index]);
+        }
+
+        boolean isCounted(int shard, boolean noted, FundsState state) {
+            BookPlaces free = free(shard, noted, state);
+            long orders = state.ordersOn(shard);
+            long notes = state.notesOn(shard);
+            return OrderShares.isCounted(openBytes(state), mostBytes)
+                    || OrderShares.isCounted(orders, orders + free.orders())
+                    || (noted && OrderShares.isCounted(notes, notes + free.notes()));
+        }
+
+        boolean allows(long keyTag, int shard, boolean noted, FundsState state) {
+            BookPlaces free = free(shard, noted, state);
+            long orders = state.ordersOn(shard);
+            long notes = state.notesOn(shard);
+            return state.shares.allowsBytes(keyTag, shards, openBytes(state), mostBytes)
+                    && state.shares.allowsOrderOn(shard, keyTag, orders, orders + free.orders())
+                    && (!noted || state.shares.allowsNoteOn(shard, keyTag, notes, notes + free.notes()));
         }
     }
 
     private final List<Part> parts;
     private final long leastUnusedBytes;
-    private final long leastBytes;
 
     BookRoom(Heaps heaps) {
-        leastBytes = (long) Limits.room(heaps.matching()) / heaps.partitions();
         parts = heaps.bookHolders().stream()
                 .map(holder -> Part.of(holder, heaps.partitions()))
                 .toList();
         leastUnusedBytes = parts.stream().mapToLong(Part::unusedBytes).min().orElse(Long.MAX_VALUE);
     }
 
-    /** Whether a process of the shard is so full that an order is charged to its key. */
-    boolean isCounted(int shard, FundsState state) {
-        return mayBeCounted(state)
-                && holdersOf(shard).anyMatch(part -> OrderShares.isCounted(part.openBytes(state), part.mostBytes));
+    /** Whether the shard, or a process of it, is so full that an order is charged to its key. */
+    boolean isCounted(int shard, boolean noted, FundsState state) {
+        return !isAmpleFor(0, state) && holdersOf(shard).anyMatch(part -> part.isCounted(shard, noted, state));
     }
 
-    boolean allowsKey(int shard, long keyTag, FundsState state) {
-        return !mayBeCounted(state)
-                || holdersOf(shard)
-                        .allMatch(part ->
-                                state.shares.allowsBytes(keyTag, part.shards, part.openBytes(state), part.mostBytes));
+    /** A {@code noted} order is tracked or expires. */
+    boolean allows(long keyTag, int shard, boolean noted, FundsState state) {
+        return isAmpleFor(0, state) || holdersOf(shard).allMatch(part -> part.allows(keyTag, shard, noted, state));
     }
 
     /** Whether so many more orders would all be allowed on any shard, and none be charged to its key. */
     boolean isAmpleFor(int orders, FundsState state) {
-        long bytes = bytes(state.places() + orders + 1L, state.notes.size() + orders + 1L);
-        return bytes <= leastUnusedBytes && !OrderShares.isCounted(bytes, leastBytes);
-    }
-
-    private boolean mayBeCounted(FundsState state) {
-        return OrderShares.isCounted(bytes(state.places(), state.notes.size()), leastBytes);
+        return !OrderShares.isCounted(
+                bytes(state.places() + orders + 1L, state.notes.size() + orders + 1L), leastUnusedBytes);
     }
 
     private Stream<Part> holdersOf(int shard) {
-        return parts.stream().filter(part -> Arrays.stream(part.shards).anyMatch(held -> held == shard));
-    }
-
-    /** A {@code noted} order is tracked or expires. */
-    boolean allowsOrder(int shard, boolean noted, FundsState state) {
-        if (bytes(state.places() + 1L, state.notes.size() + 1L) > leastUnusedBytes) {
-            for (Part part : parts) {
-                if (!part.allows(shard, noted, state)) {
-                    return false;
-                }
-            }
-        }
-        return true;
+        return parts.stream().filter(part -> part.indexOf(shard) >= 0);
     }
 
     static long bytes(long orders, long notes) {

@@ -156,7 +156,11 @@ enum Change {
     /** As {@link #VALUE_COUNTED}, and then the time up to which funds has every shard's fills. */
     VALUE_COUNTED_IN_ANY_ORDER(5),
     /** Account, asset, and the key that has set a new limit by value, in a table that is half full. */
-    VALUE_LIMIT_CHARGED(3);
+    VALUE_LIMIT_CHARGED(3),
+    /** The key that opens one of the last accounts for which there is room. */
+    ACCOUNT_CHARGED(1),
+    /** The key whose deposit or order may open one of the last balances, the account, the asset. */
+    BALANCE_CHARGED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -72,6 +72,7 @@ public final class FundsState {
     public final Orders orders;
     public final Stakes stakes;
     final OrderShares shares;
+    public final BalanceShares balanceShares;
     final Sessions sessions;
     public final TransferBatches batches;
     public final Lanes lanes;
@@ -148,6 +149,7 @@ public final class FundsState {
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
+        balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
         actsFor = partition;
     }
 

@@ -28,8 +28,10 @@ final class OrderShares {
     /** For each order's slot, that of the key to which it is charged. */
     private final LongArray owners;
 
-    /** What is charged to each key on each shard. No snapshot holds it, so a load must {@link #recount}. */
-    private final Long2LongHashMap shardBytes = new Long2LongHashMap(0);
+    /** The places that are charged to each key on each shard. No snapshot holds them, so a load must {@link #recount}. */
+    private final Long2LongHashMap shardOrders = new Long2LongHashMap(0);
+
+    private final Long2LongHashMap shardNotes = new Long2LongHashMap(0);
 
     /** By key, how many quoters it has been charged for. Those stay for good. */
     private final RecordTable quoters;
@@ -81,9 +83,17 @@ final class OrderShares {
         int key = keys.find(keyTag, 0);
         long held = 0;
         for (int shard : shards) {
-            held += shardBytes.get(onShard(key, shard));
+            held += BookRoom.bytes(shardOrders.get(onShard(key, shard)), shardNotes.get(onShard(key, shard)));
         }
         return allows(held, bytes, limit);
+    }
+
+    boolean allowsOrderOn(int shard, long keyTag, long size, long limit) {
+        return !isCounted(size, limit) || allows(shardOrders.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
+    }
+
+    boolean allowsNoteOn(int shard, long keyTag, long size, long limit) {
+        return !isCounted(size, limit) || allows(shardNotes.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
     }
 
     void charge(int order, long keyTag, int shard, boolean noted) {
@@ -91,20 +101,20 @@ final class OrderShares {
         keys.add(key, ORDERS, orders.places(order));
         keys.add(key, NOTES, noted ? 1 : 0);
         owners.set(order, key);
-        addBytes(key, shard, noted, orders.places(order));
+        addPlaces(key, shard, noted, orders.places(order));
     }
 
     void recount(int order, int shard, boolean noted) {
         int key = ownerOf(order);
         if (key != NONE) {
-            addBytes(key, shard, noted, orders.places(order));
+            addPlaces(key, shard, noted, orders.places(order));
         }
     }
 
     void onEnded(int order, int shard, boolean noted) {
         int key = ownerOf(order);
         if (key != NONE) {
-            addBytes(key, shard, noted, -orders.places(order));
+            addPlaces(key, shard, noted, -orders.places(order));
             owners.set(order, NONE);
             keys.add(key, NOTES, noted ? -1 : 0);
             if (keys.add(key, ORDERS, -orders.places(order)) == 0) {
@@ -117,13 +127,17 @@ final class OrderShares {
         return keys.size() == 0 ? NONE : (int) owners.get(order);
     }
 
-    private void addBytes(int key, int shard, boolean noted, int places) {
-        long at = onShard(key, shard);
-        long bytes = shardBytes.get(at) + places * BookRoom.bytes(1, noted ? 1 : 0);
-        if (bytes == 0) {
-            shardBytes.remove(at);
+    private void addPlaces(int key, int shard, boolean noted, int places) {
+        add(shardOrders, onShard(key, shard), places);
+        add(shardNotes, onShard(key, shard), noted ? places : 0);
+    }
+
+    private static void add(Long2LongHashMap counts, long at, int places) {
+        long count = counts.get(at) + places;
+        if (count == 0) {
+            counts.remove(at);
         } else {
-            shardBytes.put(at, bytes);
+            counts.put(at, count);
         }
     }
 
@@ -135,7 +149,7 @@ final class OrderShares {
         return keys.get(keys.find(keyTag, 0), field);
     }
 
-    private boolean allows(long held, long size, long limit) {
+    boolean allows(long held, long size, long limit) {
         long equalPart = limit / EQUAL_PART;
         return size < limit - equalPart
                 ? held < HELD_PER_FREE * (limit - size)

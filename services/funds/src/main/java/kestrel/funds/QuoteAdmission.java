@@ -124,6 +124,9 @@ final class QuoteAdmission {
         if (isCharged) {
             recorder.charge(quotes.standIn(quote.account, quote.pair), from.throttle.keyTag);
         }
+        if (ladder == NONE) {
+            admission.chargeOpening(from.throttle, quote);
+        }
         return accepted;
     }
 

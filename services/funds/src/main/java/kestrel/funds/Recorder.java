@@ -163,6 +163,18 @@ public final class Recorder {
         state.quotes.values.charge(account, asset, keyTag);
     }
 
+    /** Goes with whatever may open the balance, and before it does. It charges nothing while there is ample room. */
+    public void chargeOpening(long keyTag, long account, int asset, Limits limits) {
+        if (state.balanceShares.chargesAccount(account, limits)) {
+            Change.ACCOUNT_CHARGED.start(body).varint(keyTag);
+            state.balanceShares.chargeAccount(keyTag);
+        }
+        if (state.balanceShares.chargesBalance(account, asset, limits)) {
+            Change.BALANCE_CHARGED.start(body).varint(keyTag).varint(account).varint(asset);
+            state.balanceShares.chargeBalance(keyTag, account, asset);
+        }
+    }
+
     void charge(int order, long keyTag) {
         Change.ORDER_CHARGED.start(body).varint(order).varint(keyTag);
         state.charge(order, keyTag);

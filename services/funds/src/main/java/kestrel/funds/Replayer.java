@@ -266,6 +266,8 @@ final class Replayer {
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
+            case ACCOUNT_CHARGED -> state.balanceShares.chargeAccount(number());
+            case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
             case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->

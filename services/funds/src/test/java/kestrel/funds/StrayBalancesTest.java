@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.protocol.Key;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
@@ -19,7 +20,6 @@ class StrayBalancesTest {
     private final FakeVenue venue =
             new FakeVenue(1, new Limits(100, 1000, 900, 4, 256, 1000, 100, 100, Limits.DEFAULT.waitNanos()));
     private final FakeGroup group = venue.groups.getFirst();
-    private final FakeClient client = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 5);
 
     @Test
     void aSplitLeavesEachHalfItsPartOfTheRoomThatSettlementHad() {
@@ -39,11 +39,12 @@ class StrayBalancesTest {
         assertThat(open(LongStream.rangeClosed(100, 200).map(half -> 2 * half))).isEqualTo(90 - 60 - feeBalances);
     }
 
-    /** Returns how many of the accounts a deposit has opened. */
+    /** Returns how many of the accounts a deposit has opened. Each has a key of its own, so that no share ends first. */
     private long open(LongStream accounts) {
         long before = group.machine().state().balances.size();
-        accounts.forEach(account -> client.ask(
-                new Call.Transfers(1, "to " + account, "hash", 0, List.of(new Row(account, FakeVenue.USD, 1)))));
+        accounts.forEach(account -> new FakeClient(
+                        venue, 0, new Key("k" + account, "", Key.Access.TRANSFER, account, account), 1)
+                .ask(new Call.Transfers(1, "to " + account, "hash", 0, List.of(new Row(account, FakeVenue.USD, 1)))));
         return group.machine().state().balances.size() - before;
     }
 }

@@ -126,7 +126,7 @@ public final class TransferRequests {
         return context.pressure();
     }
 
-    private @Nullable Reason fault(Row row, long roomMark, boolean byOperator) {
+    private @Nullable Reason fault(Row row, long roomMark, long keyTag, boolean byOperator) {
         if (row.account() < 0 || !state.owns(row.account())) {
             return Reason.UNKNOWN_ACCOUNT;
         }
@@ -150,7 +150,9 @@ public final class TransferRequests {
         if (full != null) {
             return full;
         }
-        return state.balances.hasRoomFor(row.account(), row.asset(), capacity.limits()) ? null : Reason.AT_CAPACITY;
+        return state.balanceShares.allowsDeposit(keyTag, row.account(), row.asset(), capacity.limits())
+                ? null
+                : Reason.AT_CAPACITY;
     }
 
     /** For a withdrawal that nothing else stands against, since ending the old cluster is for good. */
@@ -215,6 +217,7 @@ public final class TransferRequests {
                 reason = reason == null && row.units() < 0 ? awaitFence() : reason;
                 if (reason == null) {
                     renewDeadline();
+                    recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
                     transfer.reference = call.batchId();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if (!reason.retryable() && !state.owns(row.account())) {
@@ -306,7 +309,7 @@ public final class TransferRequests {
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
-            Reason fault = state.lag.weigh(fault(row, roomMark, byOperator));
+            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator));
             if (fault != null || row.units() > 0) {
                 return fault;
             }

@@ -5,7 +5,6 @@ import static kestrel.state.RecordTable.NONE;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import kestrel.funds.Limits;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Balance;
@@ -78,12 +77,8 @@ public final class Balances {
         return balances.size();
     }
 
-    /** Whether the balance exists, or may be opened. */
-    public boolean hasRoomFor(long account, int asset, Limits limits) {
-        if (balances.size() >= limits.balances()) {
-            return find(account, asset) != NONE;
-        }
-        return accounts.size() < limits.accounts() || findAccount(account) != NONE;
+    public int accountCount() {
+        return accounts.size();
     }
 
     public int find(long account, int asset) {

@@ -7,9 +7,11 @@ the first acted again and lifted the halt. The second then said "changed since".
 
 **Cause.** The command guessed that a run was new if another change of the same setting was pending. But "halt, open, halt" and "halt, open, and repeat both" look the same.
 
-**Fix.** No guess: a command with a pending file is always a rerun. While the standby is away it can get no decision, so a pair's halt or a freeze, beside a pending command that lifts it,
+**Fix.** No guess: a command with a pending file is always a rerun. While the standby is away it can get no decision, so beside another pending change of the same setting it
 first looks at the venue. If it does not hold, the run fails at once and says so, as any rerun does whose action has been undone. The next run is new.
 
-**Cost.** A second halt or freeze in that state takes two runs.
+**A first try** looked only for halts and freezes. Another model tester showed that a pair could then not be made cancel-only a second time.
+
+**Cost.** Going back to an earlier setting in that state takes two runs.
 
 **Test.** `OperatorCommandsTest.unansweredCommandsThatAreRepeatedInTheirOrderActOnce` and `aPairCanBeHaltedAgainWhileItsOpeningIsUnanswered`. Both fail without the fix. `PendingActionTest` had expected the guess.

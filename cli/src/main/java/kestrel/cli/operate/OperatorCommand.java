@@ -99,8 +99,8 @@ abstract class OperatorCommand implements Runnable {
             run(client);
             return;
         }
-        if (earlier.mayBeLiftedBeside(pendingFile)) {
-            refuseIfLifted(client, earlier.operation());
+        if (earlier.isOpposedBeside(pendingFile)) {
+            refuseIfUndone(client, earlier.operation());
         }
         Venue venue = decide(client, earlier);
         String action = earlier.operation().describe(venue.listing());
@@ -115,13 +115,14 @@ abstract class OperatorCommand implements Runnable {
         goOn(client, earlier.operation());
     }
 
-    /** No decision comes while the standby is away, and an operator must still be able to halt or freeze once more. */
-    private void refuseIfLifted(BlockingClient client, Operation earlier) {
+    /** No decision comes while the standby is away, and an operator must still be able to go back to an earlier setting. */
+    private void refuseIfUndone(BlockingClient client, Operation earlier) {
         Venue now = client.venue();
         if (!new Aftermath(dir.open(), client, now).holds(earlier)) {
             PendingAction.forget(pendingFile);
             throw new CommandException("an earlier run of this (" + earlier.describe(now.listing())
-                    + ") got no answer, nor did a command that lifts it, and it does not hold. " + NOTHING_DONE);
+                    + ") got no answer, nor did another command that changes it, and it does not hold. "
+                    + NOTHING_DONE);
         }
     }
 

@@ -11,18 +11,24 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
-import kestrel.protocol.PairState;
 import kestrel.protocol.UnknownFormatException;
+import kestrel.protocol.operate.ChangeGuards;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
@@ -43,22 +49,35 @@ public record PendingAction(long id, Operation operation) {
         return folder.path().resolve("pending").resolve(Key.hash(command).substring(0, 32));
     }
 
-    /** Whether this is a pair's halt or a freeze, and an action that lifts it is pending beside {@code file}. */
-    boolean mayBeLiftedBeside(Path file) {
+    /** Whether another change of the same setting is pending beside {@code file}. */
+    boolean isOpposedBeside(Path file) {
         return FolderDisk.readOnly(Objects.requireNonNull(file.getParent())).list("").stream()
                 .map(file::resolveSibling)
                 .filter(Files::isReadable)
                 .map(PendingAction::read)
-                .anyMatch(other -> other != null && isLiftedBy(other.operation));
+                .anyMatch(other -> other != null
+                        && !other.operation.equals(operation)
+                        && !Collections.disjoint(settings(other.operation), settings(operation)));
     }
 
-    private boolean isLiftedBy(Operation other) {
-        return switch (other) {
-            case SetFrozen set -> !set.frozen() && operation.equals(new SetFrozen(set.account(), true));
-            case SetPairState set ->
-                set.state() != PairState.HALTED && operation.equals(new SetPairState(set.pair(), PairState.HALTED));
-            case WithReference both -> isLiftedBy(both.change());
-            default -> false;
+    private record Setting(Operation.Kind kind, long subject) {}
+
+    /** What an action sets that another can set otherwise. */
+    private static List<Setting> settings(Operation operation) {
+        Operation.Kind kind = operation.kind();
+        return switch (operation) {
+            case SetFrozen set -> List.of(new Setting(kind, set.account()));
+            case SetHalted _ -> List.of(new Setting(kind, 0));
+            case SetPairState set -> List.of(new Setting(kind, set.pair()));
+            case SetFees set -> List.of(new Setting(kind, set.pair()));
+            case ChangeGuards set -> List.of(new Setting(kind, set.pair()));
+            case SetReference set -> List.of(new Setting(kind, set.pair()));
+            case WithReference both ->
+                settings(both.change()).stream()
+                        .flatMap(changed ->
+                                Stream.of(changed, new Setting(Operation.Kind.SET_REFERENCE, changed.subject)))
+                        .toList();
+            default -> List.of();
         };
     }
 

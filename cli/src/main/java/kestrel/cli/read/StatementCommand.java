@@ -53,9 +53,9 @@ public final class StatementCommand implements Runnable {
                 if (search.fromStamp() > 0) {
                     Search earlier = Search.of(Search.Topic.STATEMENT, account, 0)
                             .between(search.fromStamp(), search.fromStamp());
-                    now.readLedger(earlier, statement::add);
+                    now.readPostings(earlier, statement::add);
                 }
-                now.readLedger(search, statement::add);
+                now.readPostings(search, statement::add);
                 statement.close();
             }
         }

@@ -327,6 +327,11 @@ public final class FundsReplica extends Replica {
     private void serveSites(Mesh mesh) {
         mesh.onCall(
                 MessageType.ASK_SITES, (_, answer) -> answer.accept(siteStatus().write()));
+        mesh.onCall(MessageType.ASK_STANDBY_HAS, (_, answer) -> {
+            // A standby that is attached later has all that came before.
+            boolean isUnbound = sequencer != null && !sequencer.venue().sites().isBound();
+            answer.accept(lease.standbyHas(isUnbound ? watermark() : 0).write());
+        });
         mesh.onCall(MessageType.CHANGE_SITES, (question, answer) -> {
             Consumer<String> tell = why -> answer.accept(new Encoder().text(why));
             if (standby != null) {

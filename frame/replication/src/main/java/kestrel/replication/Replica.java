@@ -235,7 +235,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
-        boolean leased = lease.admits(latestVenue(), visible(), nowNanos);
+        boolean leased = lease.admits(latestVenue(), visible(), watermark(), nowNanos);
         admitted = fence.admits(nowNanos) && leased;
         if (!admitted && !hasJoined() && wasPromoted()) {
             // It takes no part by this, but no longer takes itself for a standby's member.

@@ -47,6 +47,8 @@ public final class History implements AutoCloseable {
     /** Only the loop's thread uses it. */
     private final Inspector inspector;
 
+    private final StandbyWait standby;
+
     public History(ClusterSpec spec) {
         this.spec = spec;
         CompletableFuture<Inspector> made = new CompletableFuture<>();
@@ -55,6 +57,7 @@ public final class History implements AutoCloseable {
             return made.join();
         });
         inspector = made.join();
+        standby = new StandbyWait(loop, inspector);
     }
 
     /** Asks funds how far it has come. */
@@ -74,7 +77,7 @@ public final class History implements AutoCloseable {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
         int ledger = wiring.venue().placement().settlementIndex();
-        return page(wiring.service(ledger), wiring.twins(ledger), 0, search);
+        return standby.forAllOf(page(wiring.service(ledger), wiring.twins(ledger), 0, search), wiring.venue());
     }
 
     @Override
@@ -148,6 +151,11 @@ public final class History implements AutoCloseable {
             read(wiring.venue().placement().settlementIndex(), search, pages);
         }
 
+        /** The same for a reader that shows transfers. It fails at one that a promotion could still lose. */
+        public void readPostings(Search search, Consumer<Page> pages) {
+            readLedger(search, page -> pages.accept(standby.forAllOf(page, wiring.venue())));
+        }
+
         public void readShard(int shard, Search search, Consumer<Page> pages) {
             read(shard, search, pages);
         }
@@ -197,7 +205,8 @@ public final class History implements AutoCloseable {
         /** One page, which may be empty without being the last. */
         public Page ledgerPage(Search search) {
             int ledger = wiring.venue().placement().settlementIndex();
-            return page(wiring.service(ledger), wiring.twins(ledger), search);
+            Page page = page(wiring.service(ledger), wiring.twins(ledger), search);
+            return search.topic() == Search.Topic.FEED ? standby.forAllOf(page, wiring.venue()) : page;
         }
 
         private void read(int index, Search search, Consumer<Page> pages) {

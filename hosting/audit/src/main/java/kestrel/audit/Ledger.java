@@ -45,15 +45,26 @@ public final class Ledger implements AutoCloseable {
 
     /** In the ledger's order. It waits for settlement as long as that keeps moving. */
     public void forEachTrade(TradeSink sink) {
-        forEachRecord((stamp, kind, record) -> {
+        read((stamp, kind, record) -> {
             if (kind == LedgerRecord.TRADE) {
                 sink.trade(record.timeMicros(stamp), record.trade);
             }
         });
     }
 
-    /** As {@link #forEachTrade}, for every record. */
+    /** As {@link #forEachTrade}, for every record. It fails at a transfer that a promotion could still lose. */
     public void forEachRecord(LedgerVisitor visitor) {
+        StandbyWait standby = cluster.newStandbyWait();
+        boolean waits = StandbyWait.appliesTo(cut.survey().wiring().venue());
+        read((stamp, kind, record) -> {
+            if (waits) {
+                standby.before(stamp, kind, record);
+            }
+            visitor.record(stamp, kind, record);
+        });
+    }
+
+    private void read(LedgerVisitor visitor) {
         LedgerReader reader = new LedgerReader();
         try (Entries entries = cut.read(ServiceNames.SETTLEMENT, Cursor.START)) {
             while (entries.next()) {

@@ -109,6 +109,10 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         throw new CommandException("a funds partition has no leader, or does not commit; see kestrel status");
     }
 
+    StandbyWait newStandbyWait() {
+        return new StandbyWait(loop, inspector);
+    }
+
     void awaitUncrosses(long toStamp) {
         // Fails at once if nothing runs.
         var _ = survey();

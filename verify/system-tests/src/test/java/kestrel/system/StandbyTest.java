@@ -1,5 +1,13 @@
 package kestrel.system;
 
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.client.Accounts;
+import kestrel.client.TransferBatch;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.client.BlockingClient;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +17,7 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
@@ -127,6 +136,47 @@ class StandbyTest {
                 first.succeed("up");
                 awaitReady(second);
             }
+        }
+    }
+
+    @Test
+    void theLedgerShowsAWithdrawalOnlyOnceNoPromotionCanLoseIt() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                second.succeed("down");
+                withdrawUnconfirmed(first, "pending");
+
+                for (Invocation read : List.of(first.run("ledger"), first.run("statement", "--account=1"))) {
+                    assertThat(read.out()).doesNotContain("withdrawal");
+                    assertThat(read.err()).contains("the standby has not confirmed");
+                }
+                assertThatThrownBy(() -> feed(first, "")).hasMessageContaining("503");
+                first.succeed("trades");
+                first.succeed("audit");
+
+                second.succeed("up");
+                first.succeed("deposit", "--batch=later", "--file=" + money());
+                assertThat(feed(first, "")).contains("pending");
+
+                second.succeed("down");
+                withdrawUnconfirmed(first, "detached");
+                first.succeed("standby detach");
+                assertThat(first.succeed("ledger")).contains("pending", "detached");
+            }
+        }
+    }
+
+    private static void withdrawUnconfirmed(TestCluster site, String reference) {
+        TestCluster.awaitSettled(site.folder.path());
+        String before = site.succeed("balances");
+        TransferBatch batch = new TransferBatch(reference, List.of(new Call.Transfers.Row(1, 0, -1)));
+        ClientOptions options = site.folder.clientOptions(site.folder.operator(), 0).accounts(Accounts.none()).callTimeout(Duration.ofSeconds(1));
+        try (BlockingClient client = BlockingClient.connect(options, Duration.ofMinutes(1), _ -> {})) {
+            TestCluster.await(() -> {
+                assertThatThrownBy(() -> client.transfer(batch, _ -> {})).isInstanceOf(ClientException.class);
+                return !site.succeed("balances").equals(before);
+            });
         }
     }
 

@@ -131,6 +131,8 @@ public enum MessageType {
     ASK_COMMIT,
     /** Asks a funds member how the two sites stand. */
     ASK_SITES,
+    /** Asks a funds member of the live site what it knows the standby to have. */
+    ASK_STANDBY_HAS,
     /** Asks a funds member to take on, detach or promote a standby. */
     CHANGE_SITES,
     /** From a funds member to those that watch it: the venue has moved to its other site. */

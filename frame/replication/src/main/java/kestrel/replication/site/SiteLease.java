@@ -60,7 +60,7 @@ public final class SiteLease {
      *
      * @param venue the latest that it knows, committed or not
      */
-    public boolean admits(@Nullable Venue venue, long commit, long nowNanos) {
+    public boolean admits(@Nullable Venue venue, long commit, long commitStamp, long nowNanos) {
         follow(venue != null && site.decided(venue) ? venue.sites() : Sites.FIRST);
         if (hasEnded()) {
             end.tellOthers(nowNanos);
@@ -72,7 +72,7 @@ public final class SiteLease {
         if (witness == null) {
             return true;
         }
-        standby.observe(commit, nowNanos);
+        standby.observe(commit, commitStamp, nowNanos);
         long now = clock.nanos();
         renew(witness, now, nowNanos);
         boolean holds = !sites.isBound() || now - renewedAt < sites.leaseNanos();
@@ -105,6 +105,11 @@ public final class SiteLease {
     /** A reply that must outlast this site may leave once its batch ends at or before this. */
     public long copied() {
         return standby.copied();
+    }
+
+    /** @param lastingStamp up to which the caller knows that no standby without it can be promoted */
+    public StandbyHas standbyHas(long lastingStamp) {
+        return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()));
     }
 
     public SiteStatus status(SiteStatus.Part part) {

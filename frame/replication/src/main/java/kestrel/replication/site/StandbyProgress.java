@@ -36,7 +36,7 @@ final class StandbyProgress {
 
     private record Heard(Link link, Report report, long atNanos) {}
 
-    private record Commit(long position, long atNanos) {}
+    private record Commit(long position, long stamp, long atNanos) {}
 
     private final Map<Integer, Heard> members = new TreeMap<>();
     /** A sample of the commits that the standby lacks, oldest first. It thins out as the lag grows. */
@@ -44,6 +44,7 @@ final class StandbyProgress {
 
     private long pairing;
     private long copied;
+    private long copiedStamp;
     private long heardAt;
 
     StandbyProgress(Mesh mesh) {
@@ -69,12 +70,19 @@ final class StandbyProgress {
         return copied;
     }
 
-    void observe(long commit, long nowNanos) {
+    long copiedStamp() {
+        return copiedStamp;
+    }
+
+    void observe(long commit, long commitStamp, long nowNanos) {
         while (!owed.isEmpty() && owed.getFirst().position <= copied) {
-            owed.removeFirst();
+            copiedStamp = Math.max(copiedStamp, owed.removeFirst().stamp);
+        }
+        if (commit <= copied) {
+            copiedStamp = Math.max(copiedStamp, commitStamp);
         }
         if (owed.isEmpty() ? commit > copied : commit > owed.getLast().position && isSampleDue(nowNanos)) {
-            owed.add(new Commit(commit, nowNanos));
+            owed.add(new Commit(commit, commitStamp, nowNanos));
         }
     }
 

@@ -74,7 +74,7 @@ class SiteLeaseTest {
             Group group = new Group(new Host(new Mesh(platform, Trio.SPEC, "a"), disk), 0);
             SiteLease lease = new SiteLease(group, new SiteSpec(_ -> disk, history, null));
             return nowNanos -> {
-                turnsRefused += lease.admits(VENUE, 0, nowNanos) ? 0 : 1;
+                turnsRefused += lease.admits(VENUE, 0, 0, nowNanos) ? 0 : 1;
                 ended = lease.hasEnded();
                 return nowNanos + TURN_NANOS;
             };

@@ -41,8 +41,11 @@ public final class HostFolder {
             throw new CommandException(host + " has no certificate here; run kestrel certify " + host);
         }
         List<Path> files = new ArrayList<>(certificates.filesOf(host));
-        files.add(folder.credentialFile("archive"));
-        files.add(folder.credentialFile(InheritanceFile.NAME));
+        // Both can hold a bucket's key, and a gateway never opens the archive.
+        if (names.stream().anyMatch(name -> folder.member(name).role() != Role.GATEWAY)) {
+            files.add(folder.credentialFile("archive"));
+            files.add(folder.credentialFile(InheritanceFile.NAME));
+        }
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
         // A spare's machine may come to run a funds member.
         if (names.stream()

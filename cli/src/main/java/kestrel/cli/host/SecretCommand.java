@@ -1,6 +1,9 @@
 package kestrel.cli.host;
 
+import kestrel.audit.Survey;
+import kestrel.replication.site.StandbyHas;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.audit.Patience;
 import kestrel.audit.RemoteCluster;
@@ -25,6 +28,8 @@ import picocli.CommandLine.Option;
 public final class SecretCommand {
     /** Processes look at the file every second. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final String STANDBY = "standby-";
 
     private SecretCommand() {}
 
@@ -83,10 +88,28 @@ public final class SecretCommand {
                     throw new CommandException("these do not answer to the new secret: " + String.join(",", silent)
                             + "; copy the file to their hosts, or name those that are down with --without");
                 }
-                if (remote.survey().wiring().venue().sites().hasStandby()) {
-                    throw new CommandException(
-                            "the standby follows with the old secret, and would be cut off; no secret can be retired while the venue has one");
+                Survey survey = remote.survey();
+                if (survey.wiring().venue().sites().hasStandby() && !survey.isOfStandby()) {
+                    requireKnownToStandby(remote, spec.members(0));
                 }
+            }
+        }
+
+        /** A standby's members have the same names. */
+        private void requireKnownToStandby(RemoteCluster remote, List<String> members) {
+            List<String> lacking = new ArrayList<>(members.stream().map(STANDBY::concat).toList());
+            lacking.removeAll(without);
+            Patience patience = new Patience(PATIENCE);
+            do {
+                members.stream()
+                        .filter(member -> !without.contains(member))
+                        .flatMap(member -> remote.call(member, MessageType.ASK_STANDBY_HAS, new Encoder(), StandbyHas::read).stream())
+                        .flatMap(has -> has.newestSecret().stream())
+                        .forEach(index -> lacking.remove(STANDBY + members.get(index)));
+            } while (!lacking.isEmpty() && patience.waitMore(lacking.size()));
+            if (!lacking.isEmpty()) {
+                throw new CommandException("these do not follow with the new secret: " + String.join(",", lacking)
+                        + "; copy the file to their hosts as credentials/followed-secret.toml, or name those that are down with --without");
             }
         }
     }

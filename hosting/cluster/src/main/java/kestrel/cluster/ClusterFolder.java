@@ -47,6 +47,7 @@ public final class ClusterFolder {
 
     // Only in the JVM of a process.
     private volatile @Nullable CredentialWatch<Secrets> secrets;
+    private volatile @Nullable CredentialWatch<Secrets> followedSecrets;
     private volatile @Nullable CredentialWatch<Certificates.OfHost> ownCertificates;
 
     /** Not a lambda, since equal settings share one TLS context. */
@@ -109,6 +110,15 @@ public final class ClusterFolder {
                 "the cluster's secret", List.of(secretFile.path()), secretFile::read, secretFile::readAfter);
         secrets = secretWatch;
         List<CredentialWatch<?>> watches = new ArrayList<>(List.of(secretWatch));
+        if (file.site() > 0 && member(name).role() == Role.FUNDS) {
+            var followedWatch = new CredentialWatch<>(
+                    "the followed site's secret",
+                    List.of(credentialFile(FollowedFile.LATER_SECRET)),
+                    () -> FollowedFile.secrets(this),
+                    _ -> FollowedFile.secrets(this));
+            followedSecrets = followedWatch;
+            watches.add(followedWatch);
+        }
         if (file.tls()) {
             String host = member(name).address().host();
             Certificates all = certificates();
@@ -118,6 +128,11 @@ public final class ClusterFolder {
             watches.add(certificateWatch);
         }
         CredentialWatch.start(watches, notes);
+    }
+
+    Supplier<Secrets> followedSecrets() {
+        var watched = followedSecrets;
+        return watched == null ? FollowedFile.secrets(this) : watched;
     }
 
     /** Gives hosts of the cluster new keys and certificates, and returns their files. */

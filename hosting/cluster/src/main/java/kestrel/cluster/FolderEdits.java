@@ -33,10 +33,11 @@ public final class FolderEdits {
 
     private static final String SECRET = "cluster.toml";
     private static final String FOLLOWED = FollowedFile.CREDENTIAL + ".toml";
+    private static final String FOLLOWED_SECRET = FollowedFile.LATER_SECRET + ".toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
     private static final Set<String> NOT_INHERITED =
-            Set.of(SECRET, FOLLOWED, OldWitness.CREDENTIAL + ".toml", "archive.toml", InheritanceFile.NAME + ".toml");
+            Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET, OldWitness.CREDENTIAL + ".toml", "archive.toml", InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 
@@ -149,7 +150,7 @@ public final class FolderEdits {
     /** Copies what describes a cluster, as opposed to its data, with these processes, into a backup. */
     public static void save(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         try {
-            copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED));
+            copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET));
             new ArchivePlace(folder).noteIn(backup);
             new Predecessors(folder).copyTo(backup, true);
             saveClusterFile(folder, members, backup);

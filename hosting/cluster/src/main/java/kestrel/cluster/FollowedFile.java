@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,6 +31,8 @@ record FollowedFile(
         List<ProcessSpec> members,
         List<List<String>> twins) {
     static final String CREDENTIAL = "followed";
+    /** A copy of the followed site's {@link SecretFile}, once that has changed its secret. */
+    static final String LATER_SECRET = "followed-secret";
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
@@ -47,6 +51,14 @@ record FollowedFile(
         });
     }
 
+    /** Those of the followed site. */
+    static Secrets secrets(ClusterFolder standby) {
+        FollowedFile file = read(standby);
+        Secrets first = new Secrets(file.secret, null, file.origin);
+        Path later = standby.credentialFile(LATER_SECRET);
+        return Files.exists(later) ? new SecretFile(later).readAfter(first) : first;
+    }
+
     /** For a funds member of any site. */
     static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
@@ -62,7 +74,7 @@ record FollowedFile(
                         file.pairing,
                         new ClusterSpec(
                                 own.id(),
-                                new Secrets(file.secret, null, file.origin),
+                                folder.followedSecrets(),
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),

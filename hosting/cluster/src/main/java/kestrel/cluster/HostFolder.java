@@ -53,6 +53,7 @@ public final class HostFolder {
                 .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
+            files.add(folder.credentialFile(FollowedFile.LATER_SECRET));
             files.addAll(new Predecessors(folder).notes());
         } else {
             // For the backups that it may take.

@@ -181,6 +181,31 @@ class StandbyTest {
     }
 
     @Test
+    void theLiveSitesSecretIsRetiredOnceTheStandbyHasTheNewOne() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                first.succeed("secret add");
+                TestCluster.await(() -> {
+                    Invocation early = first.run("secret retire");
+                    assertThat(early.err()).contains("the new secret");
+                    return early.err().contains("standby-funds-0,standby-funds-1,standby-funds-2");
+                });
+
+                Files.copy(first.folder.credentialFile("cluster"), second.folder.credentialFile("followed-secret"));
+                TestCluster.await(() -> first.run("secret retire").code() == 0);
+                second.succeed("secret add");
+                TestCluster.await(() -> second.run("secret retire").code() == 0);
+
+                first.succeed("down");
+                first.succeed("up");
+                awaitReady(first);
+                first.succeed("withdraw", "--batch=out", "--file=" + money());
+            }
+        }
+    }
+
+    @Test
     void aRestoreThatHasOpenedEndsBothSites() {
         try (TestCluster first = new TestCluster(files.resolve("first"))) {
             first.upAndFund();

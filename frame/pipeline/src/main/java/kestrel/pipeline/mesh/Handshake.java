@@ -1,5 +1,6 @@
 package kestrel.pipeline.mesh;
 
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -103,7 +104,15 @@ final class Handshake {
 
     /** Whether the other end has proved one of the secrets that this end has now. */
     boolean sharesSecret() {
-        for (String secret : spec.secret().get().all()) {
+        return hasProvedAny(spec.secret().get().all());
+    }
+
+    boolean sharesNewestSecret() {
+        return hasProvedAny(List.of(spec.secret().get().newest()));
+    }
+
+    private boolean hasProvedAny(List<String> secrets) {
+        for (String secret : secrets) {
             byte[] right = sign(peersSide, secret);
             for (int at = 0; at + SIGNATURE_BYTES <= peersSignatures.length; at += SIGNATURE_BYTES) {
                 if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {

@@ -228,6 +228,11 @@ public final class Link {
         }
     }
 
+    /** Whether it would stay open if the previous secret were retired. */
+    public boolean sharesNewestSecret() {
+        return handshake != null && open && handshake.sharesNewestSecret();
+    }
+
     void onProvedAgain(Decoder proof) {
         Objects.requireNonNull(handshake).onProvedAgain(proof);
     }

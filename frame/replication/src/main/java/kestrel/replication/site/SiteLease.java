@@ -109,7 +109,7 @@ public final class SiteLease {
 
     /** @param lastingStamp up to which the caller knows that no standby without it can be promoted */
     public StandbyHas standbyHas(long lastingStamp) {
-        return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()));
+        return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()), standby.withNewestSecret());
     }
 
     public SiteStatus status(SiteStatus.Part part) {

@@ -109,6 +109,10 @@ final class StandbyProgress {
         return current(nowNanos).mapToInt(Report::rules).min().orElse(0);
     }
 
+    List<Integer> withNewestSecret() {
+        return members.values().stream().filter(heard -> heard.link.sharesNewestSecret()).map(heard -> heard.report.member).toList();
+    }
+
     void forEachLink(ObjIntConsumer<Link> action) {
         members.forEach((member, heard) -> action.accept(heard.link, member));
     }

@@ -53,7 +53,11 @@ public final class WitnessFiles {
     }
 
     Word begin() {
-        putIfAbsent(folder.file(MARK), "Two sites of a Kestrel venue ask here which may trade. Change nothing.");
+        String text = "Two sites of a Kestrel venue ask here which may trade. Change nothing.";
+        var _ = putIfAbsent(folder.file(MARK), text);
+        if (putIfAbsent(folder.file(MARK), text)) {
+            throw new UncheckedIOException("its storage lets one writer replace another's file", new IOException(MARK));
+        }
         return read();
     }
 
@@ -73,7 +77,7 @@ public final class WitnessFiles {
     /** Ends an attachment in the wanted way, unless it is over already. */
     Word settle(long attachment, Verdict wanted) {
         if (read().attachment < attachment) {
-            putIfAbsent(folder.numbered(attachment, VERDICT), Words.of(wanted));
+            var _ = putIfAbsent(folder.numbered(attachment, VERDICT), Words.of(wanted));
         }
         return read();
     }
@@ -119,7 +123,7 @@ public final class WitnessFiles {
                 .orElseThrow(() -> new UncheckedIOException(path + " is damaged", new IOException(text)));
     }
 
-    private void putIfAbsent(String path, String line) {
+    private boolean putIfAbsent(String path, String line) {
         byte[] text = (line + "\n").getBytes(UTF_8);
         // A rename that was interrupted may have left the draft as a second name of a verdict.
         disk.delete(draft);
@@ -127,9 +131,11 @@ public final class WitnessFiles {
             file.write(0, text, 0, text.length);
             file.sync();
         }
-        if (!disk.renameIfAbsent(draft, path)) {
+        boolean isPut = disk.renameIfAbsent(draft, path);
+        if (!isPut) {
             disk.delete(draft);
         }
         folder.sync();
+        return isPut;
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.cli.host;
 
+import kestrel.operations.StandbyMoves;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,9 @@ public final class UpCommand implements Runnable {
         Duration timeout = Arguments.seconds("--timeout", timeoutSeconds);
         ClusterFolder folder = ClusterFolder.exists(dir.path) ? open() : create();
         try (Cluster cluster = new Cluster(folder)) {
+            if (folder.file().site() > 0) {
+                StandbyMoves.announce(cluster, timeout);
+            }
             WarmUp.up(cluster, timeout);
             if (folder.file().site() > 0) {
                 new Standby(cluster, timeout).settle().sentences().forEach(Progress::say);

@@ -216,13 +216,26 @@ public final class Cluster implements AutoCloseable {
         return callMembers(MessageType.CHANGE_SITES, request.write(), Decoder::text, LISTENERS_PATIENCE);
     }
 
+    /** Those of the processes for which a funds member has another address. */
+    public List<ProcessSpec> dialledElsewhere(List<ProcessSpec> wanted) {
+        Set<String> members = wanted.isEmpty() ? Set.of() : reachedMembers();
+        return wanted.stream()
+                .filter(process -> call(members, MessageType.ASK_ADDRESS, new Encoder().text(process.name()), Decoder::text, LISTENERS_PATIENCE).stream()
+                        .anyMatch(known -> !known.isEmpty() && !known.equals(process.address().toString())))
+                .toList();
+    }
+
     private <T> List<T> callMembers(
             MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
-        List<ProcessSpec> members = folder.members(Role.FUNDS).stream()
-                .filter(member -> member.partition() == 0)
-                .toList();
-        Set<String> reached = insist(members).statuses().keySet();
-        return loop.await(loop.call(() -> probe.call(reached, type, question, reader, patience)));
+        return call(reachedMembers(), type, question, reader, patience);
+    }
+
+    private <T> List<T> call(Set<String> names, MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
+        return loop.await(loop.call(() -> probe.call(names, type, question, reader, patience)));
+    }
+
+    private Set<String> reachedMembers() {
+        return insist(folder.members(Role.FUNDS).stream().filter(member -> member.partition() == 0).toList()).statuses().keySet();
     }
 
     private StatusProbe.Answers ask(List<ProcessSpec> wanted, Duration patience) {

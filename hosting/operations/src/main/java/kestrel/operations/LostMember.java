@@ -24,10 +24,15 @@ final class LostMember {
                 && Site.leader(site.survey(), process.partition()).isEmpty();
     }
 
-    /** Returns once both other members have it on their disks. Only then may the successor start. */
+    /**
+     * Returns once both other members have it on their disks. Only then may the successor start. A standby's other processes have no
+     * vote, so for them the members that run will do.
+     */
     static void relocate(Site site, ProcessSpec successor) {
         var survey = site.survey();
-        List<String> survivors = survivors(survey, successor);
+        List<String> survivors = successor.role() == Role.FUNDS
+                ? survivors(survey, successor)
+                : survey.wiring().spec().members(0).stream().filter(survey.processes()::containsKey).toList();
         if (!survey.processes().keySet().containsAll(survivors)) {
             throw new CommandException(
                     "funds partition " + successor.partition() + " has no leader, so " + String.join(" and ", survivors)

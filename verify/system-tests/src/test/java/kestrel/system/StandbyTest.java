@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.cluster.ClusterPlan;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.client.Accounts;
 import kestrel.client.TransferBatch;
@@ -203,6 +204,41 @@ class StandbyTest {
                 first.succeed("withdraw", "--batch=out", "--file=" + money());
             }
         }
+    }
+
+    @Test
+    void processesOfAStandbyThatHaveMovedCoverForTheOthers() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                move(second, "funds-2");
+                second.succeed("up");
+                // As a supervisor would start it.
+                move(second, "matching-0");
+                second.handle.processes().start(List.of("matching-0"));
+                TestCluster.await(() -> first.succeed("standby status").contains("matching-0 runs, but cannot be dialled"));
+                second.succeed("up");
+                awaitReady(first);
+                awaitReady(second);
+                second.succeed("standby promote");
+
+                for (String other : List.of("matching-1", "funds-1")) {
+                    second.succeed("ready-to-stop " + other);
+                    second.handle.processes().kill(List.of(other));
+                }
+                second.trade(300);
+                assertThat(second.succeed("trades").lines()).hasSizeGreaterThan(1);
+            }
+        }
+    }
+
+    private static void move(TestCluster site, String name) throws IOException {
+        site.handle.processes().stop(List.of(name));
+        ClusterFolder.deleteTree(site.folder.dataDir(name));
+        Address old = site.folder.member(name).address();
+        Path file = site.folder.path().resolve("cluster.toml");
+        Files.writeString(file, Files.readString(file).replace(old + "\"", new Address(old.host(), ClusterPlan.findFreePorts(1)) + "\""));
+        site.folder.reload();
     }
 
     @Test

@@ -1,5 +1,8 @@
 package kestrel.replication.site;
 
+import kestrel.replication.watch.Census;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +21,15 @@ import kestrel.protocol.Rulebook;
 final class OwnProcesses {
     private static final long GAP_NANOS = 1_000_000_000;
 
+    /** More than a process that has just started needs to be dialled again. */
+    private static final int MOST_MISSED = 5;
+
     private final Mesh mesh;
     /** Only those that answered when they were last asked. */
     private final Map<String, ProcessStatus> statuses = new HashMap<>();
+
+    /** For each that reports to this member, the questions in a row that have not reached it. */
+    private final Map<String, Integer> missed = new TreeMap<>();
 
     private long askAt;
 
@@ -42,6 +51,12 @@ final class OwnProcesses {
 
     /** Why they could not take the venue over, or an empty text. */
     String shortfall() {
+        for (Map.Entry<String, Integer> process : missed.entrySet()) {
+            if (process.getValue() > MOST_MISSED) {
+                return process.getKey() + " runs, but cannot be dialled at " + mesh.spec().process(process.getKey()).address()
+                        + "; if it has moved, run kestrel up on its host";
+            }
+        }
         List<ServiceStatus> ledgers = statuses.values().stream()
                 .flatMap(status -> status.service(ServiceNames.SETTLEMENT).stream())
                 .toList();
@@ -54,14 +69,17 @@ final class OwnProcesses {
         return hasGateway ? "" : SiteStatus.NO_GATEWAY;
     }
 
-    void step(long nowNanos) {
+    void step(Census census, long nowNanos) {
         if (nowNanos < askAt) {
             return;
         }
         askAt = nowNanos + GAP_NANOS;
+        Set<String> reporting = census.present().keySet();
         for (ProcessSpec process : mesh.spec().processes()) {
             String name = process.name();
             if (!name.equals(mesh.self())) {
+                boolean isMissed = reporting.contains(name) && !mesh.link(name).isOpen();
+                missed.put(name, isMissed ? missed.getOrDefault(name, 0) + 1 : 0);
                 mesh.link(name)
                         .call(
                                 MessageType.STATUS,

@@ -114,7 +114,7 @@ public final class StandbyMember {
         if (nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             shortfall = findShortfall();
-            processes.step(nowNanos);
+            processes.step(census, nowNanos);
             if (owner.loggedVenue() != null) {
                 derivation.step(nowNanos, owner::takenResults);
             }

@@ -170,6 +170,7 @@ public final class FundsReplica extends Replica {
     @Override
     void tick(long nowNanos) {
         oldCluster.step(nowNanos);
+        lease.setHeaps(census.heaps());
         if (promotionNotice != null && standby == null) {
             promotionNotice.step(nowNanos);
         }

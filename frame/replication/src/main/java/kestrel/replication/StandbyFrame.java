@@ -25,6 +25,11 @@ record StandbyFrame(Replica replica) implements StandbyMember.Owner {
     }
 
     @Override
+    public long stateBytes() {
+        return replica.progress().stateBytes();
+    }
+
+    @Override
     public List<Cursor> takenResults() {
         return replica.state == null
                 ? List.of()

@@ -1,5 +1,6 @@
 package kestrel.replication.site;
 
+import kestrel.state.Heaps;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ final class FollowedSite implements Agent {
     private boolean asking;
     private long askAt;
     private long provedCommit = -1;
+    private Heaps heaps = Heaps.UNKNOWN;
 
     FollowedSite(Group group, SiteSpec.Standby spec, Supplier<SiteLease.Answer> lease) {
         this.group = group;
@@ -47,6 +49,7 @@ final class FollowedSite implements Agent {
             boolean isMeant = question.i64() == spec.pairing();
             if (from.equals(leaders.leader(group.partition))) {
                 toldLagNanos = question.varint();
+                heaps = new Heaps(question.i64(), question.i64(), question.i64(), 1);
                 heardAt = mesh.platform().nanos();
                 hasHeard = true;
             }
@@ -75,6 +78,10 @@ final class FollowedSite implements Agent {
     void forgetProof() {
         mesh.reconnect();
         provedCommit = -1;
+    }
+
+    Heaps heaps() {
+        return heaps;
     }
 
     boolean isHeard(long nowNanos) {

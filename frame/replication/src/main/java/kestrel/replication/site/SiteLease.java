@@ -1,5 +1,6 @@
 package kestrel.replication.site;
 
+import kestrel.state.Heaps;
 import java.util.Arrays;
 import java.util.Objects;
 import kestrel.pipeline.mesh.MessageType;
@@ -46,6 +47,7 @@ public final class SiteLease {
     private long askAt;
     private long heldAt;
     private boolean held = true;
+    private Heaps heaps = Heaps.UNKNOWN;
 
     public SiteLease(Group group, SiteSpec site) {
         this.group = group;
@@ -110,6 +112,11 @@ public final class SiteLease {
     /** @param lastingStamp up to which the caller knows that no standby without it can be promoted */
     public StandbyHas standbyHas(long lastingStamp) {
         return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()), standby.withNewestSecret());
+    }
+
+    /** Those by which this site admits requests. The standby is told. */
+    public void setHeaps(Heaps smallest) {
+        heaps = smallest;
     }
 
     public SiteStatus status(SiteStatus.Part part) {
@@ -191,6 +198,7 @@ public final class SiteLease {
         askAt = askedAt + ASK_GAP_NANOS;
         // Only the leader is told of each step, so only its figure for the lag is right.
         Encoder question = new Encoder().i64(pairing).varint(standby.lagNanos(nowNanos));
+        question.i64(heaps.funds()).i64(heaps.matching()).i64(heaps.settlement());
         standby.forEachLink((link, member) -> link.call(MessageType.ASK_SITE_LEASE, question, reply -> {
             if (reply != null && pairing == sites.pairing()) {
                 onAnswer(member, reply.code(Answer.values()), askedAt);

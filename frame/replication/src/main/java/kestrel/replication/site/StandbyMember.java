@@ -41,6 +41,8 @@ public final class StandbyMember {
 
         long appliedPosition();
 
+        long stateBytes();
+
         /** How far the state has taken each shard's log, and last the ledger. */
         List<Cursor> takenResults();
     }
@@ -293,7 +295,7 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
-        return waitsFor().isEmpty() ? processes.shortfall() : waitsFor();
+        return waitsFor().isEmpty() ? census.heapCensus().outgrown(census.heaps(), followed.heaps(), owner.stateBytes(), spec.twins().size() - 1).orElseGet(processes::shortfall) : waitsFor();
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

@@ -1,5 +1,6 @@
 package kestrel.replication.watch;
 
+import kestrel.state.Heaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -37,6 +38,18 @@ class HeapCensusTest {
         report("spare-0", 1200);
         assertThat(census.shortfall(TWINS, DEEP_SHARD, "spare-0")).isEmpty();
         assertThat(census.shortfall(TWINS, SETTLEMENT, "spare-0")).isPresent();
+    }
+
+    @Test
+    void aStandbyIsOutgrownOnlyWhereItIsBothSmallerAndShort() {
+        Heaps live = new Heaps(4000 * MIB, 3000 * MIB, 2000 * MIB, 1);
+        Heaps smaller = new Heaps(1000 * MIB, 1200 * MIB, 2000 * MIB, 1);
+        Heaps smallest = new Heaps(1000 * MIB, 1000 * MIB, 2000 * MIB, 1);
+
+        assertThat(census.outgrown(live, live, 3000 * MIB, SETTLEMENT)).isEmpty();
+        assertThat(census.outgrown(smaller, live, 400 * MIB, SETTLEMENT)).isEmpty();
+        assertThat(census.outgrown(smaller, live, 500 * MIB, SETTLEMENT).orElseThrow()).startsWith("a funds process");
+        assertThat(census.outgrown(smallest, live, 0, SETTLEMENT).orElseThrow()).startsWith("a matching process");
     }
 
     @Test

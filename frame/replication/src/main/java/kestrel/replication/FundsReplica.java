@@ -90,7 +90,7 @@ public final class FundsReplica extends Replica {
         this.oldCluster = oldCluster;
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
-        sitePlanner = new SitePlanner(group, lease);
+        sitePlanner = new SitePlanner(group, lease, pairNotes);
         standby = site.standby() == null || partition > 0
                 ? null
                 : new StandbyMember(group, site, store, census, new StandbyFrame(this));

@@ -68,7 +68,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
-    private final PairNotes pairNotes;
+    final PairNotes pairNotes;
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;

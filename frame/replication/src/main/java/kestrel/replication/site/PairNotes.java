@@ -1,5 +1,6 @@
 package kestrel.replication.site;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
@@ -68,14 +69,19 @@ public final class PairNotes {
         }
         pairing = committed.sites().pairing();
         writeAt = Agent.IDLE;
-        String name = HexFormat.of().toHexDigits(pairing) + "-" + host.mesh().self() + ".pair";
-        Encoder note = committed
-                .sites()
-                .write(new Encoder().varint(committed.listing().history()).varint(committed.version()));
+        submit(host.mesh().self(), committed, done -> writeAt = host.platform().nanos() + (done ? CHECK_GAP_NANOS : RETRY_NANOS));
+    }
+
+    /** For a venue that is yet to be logged, since the archive may be away from then on. Its name sorts after the members' notes. */
+    void noteAhead(Venue planned, Consumer<Boolean> done) {
+        submit("planned-" + host.mesh().self(), planned, done);
+    }
+
+    private void submit(String writer, Venue venue, Consumer<Boolean> done) {
+        String name = HexFormat.of().toHexDigits(venue.sites().pairing()) + "-" + writer + ".pair";
+        Encoder note = venue.sites().write(new Encoder().varint(venue.listing().history()).varint(venue.version()));
         worker = worker == null ? host.platform().newWorker("standby-note") : worker;
-        worker.submit(
-                () -> write(name, note),
-                done -> writeAt = host.platform().nanos() + (done ? CHECK_GAP_NANOS : RETRY_NANOS));
+        worker.submit(() -> write(name, note), done);
     }
 
     private boolean write(String name, Encoder note) {

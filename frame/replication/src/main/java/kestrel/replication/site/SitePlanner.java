@@ -24,12 +24,14 @@ public final class SitePlanner {
 
     private final Group group;
     private final SiteLease lease;
+    private final PairNotes notes;
     private final List<Proof> proofs = new ArrayList<>();
     private @Nullable Change wanted;
     private long behindAt;
     private long plannedAt;
 
-    public SitePlanner(Group group, SiteLease lease) {
+    public SitePlanner(Group group, SiteLease lease, PairNotes notes) {
+        this.notes = notes;
         this.group = group;
         this.lease = lease;
     }
@@ -113,8 +115,19 @@ public final class SitePlanner {
     private void pair(Venue led, Sites pair, Consumer<String> answer) {
         whyNoStandby(led).ifPresentOrElse(answer, () -> {
             Witness witness = lease.open(pair);
-            witness.begin(reached -> answer.accept(reached ? want(led.sites(), pair) : cannotWrite(witness)));
+            witness.begin(reached -> {
+                if (reached) {
+                    noteAndPair(led, pair, answer);
+                } else {
+                    answer.accept(cannotWrite(witness));
+                }
+            });
         });
+    }
+
+    private void noteAndPair(Venue led, Sites pair, Consumer<String> answer) {
+        String refusal = group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
+        notes.noteAhead(led.withSites(pair).nextVersion(), noted -> answer.accept(noted ? want(led.sites(), pair) : refusal));
     }
 
     private void change(SiteRequest.Kind kind, Sites now, Consumer<String> answer) {

@@ -26,6 +26,7 @@ public final class Host {
     private int collections;
     private double starvedShare;
     private long workNanos = USUAL_WORK_TIME.toNanos();
+    private long heapBytes = 25L << 30;
     private double clockRate = 1;
     private long clockSetAtNanos;
     private long clockWhenSetNanos;
@@ -44,6 +45,15 @@ public final class Host {
 
     public Packets packets() {
         return packets;
+    }
+
+    /** What its processes are told that they have. Nothing holds them to it. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     public SimDisk disk() {

@@ -25,7 +25,7 @@ final class SimProcess implements Platform, Network {
     private static final long MOST_TURN_NANOS = 60_000;
     private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
     private static final long LOOK_GAP_NANOS = 100_000_000;
-    private static final long HEAP_BYTES = 25L << 30;
+
 
     /** Simulated work takes no time, so it counts as fully loaded. */
     final Pacer pacer = new Pacer(this::nanos);
@@ -111,7 +111,7 @@ final class SimProcess implements Platform, Network {
 
     @Override
     public long heapBytes() {
-        return HEAP_BYTES;
+        return host.heapBytes();
     }
 
     @Override

@@ -67,10 +67,11 @@ public final class TwoSites {
     final SiteClient loyal;
 
     private final SiteClient roaming;
+    private final @Nullable SiteTrader trader;
     private long promotedAt = Long.MAX_VALUE;
     private boolean refused;
 
-    private TwoSites(long seed, Run.@Nullable Trace trace) {
+    private TwoSites(long seed, boolean withTrader, Run.@Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -78,7 +79,7 @@ public final class TwoSites {
             world.traceTo(trace.lines());
         }
         Scenario scenario = Stream.generate(() -> Scenario.draw(random, 0))
-                .filter(drawn -> drawn.partitions() == 1)
+                .filter(drawn -> drawn.partitions() == 1 && (!withTrader || drawn.pairs() > 1))
                 .findFirst()
                 .orElseThrow();
         Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, random);
@@ -107,10 +108,15 @@ public final class TwoSites {
         storm = new SiteStorm(world, first, standby, lease);
         loyal = new SiteClient(world, market, first.gateways(), 0);
         roaming = new SiteClient(world, market, bothSites(), 1);
+        trader = withTrader ? new SiteTrader(world, blueprint, bothSites()) : null;
     }
 
     public static Result forSeed(long seed, Run.@Nullable Trace trace) {
-        TwoSites sites = new TwoSites(seed, trace);
+        return forSeed(seed, true, trace);
+    }
+
+    static Result forSeed(long seed, boolean withTrader, Run.@Nullable Trace trace) {
+        TwoSites sites = new TwoSites(seed, withTrader, trace);
         Story story = Dice.pick(
                 sites.random,
                 List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
@@ -126,7 +132,7 @@ public final class TwoSites {
 
     /** The story begins once the standby is attached and ready. */
     static Result forStory(long seed, Consumer<TwoSites> story) {
-        return new TwoSites(seed, null).play(story);
+        return new TwoSites(seed, false, null).play(story);
     }
 
     private Result play(Consumer<TwoSites> story) {
@@ -141,6 +147,9 @@ public final class TwoSites {
             var _ = answer(loyal::leaveUnwatchedOrders);
             long since = world.nanos();
             await("the standby to have those", () -> SiteClient.isAfter(loyal.deposits, since));
+            if (trader != null) {
+                await("the trader to begin", trader::hasTradedAndWithdrawn);
+            }
             story.accept(this);
             return result(Result.Ending.CHECKED, "");
         } catch (RuntimeException failure) {
@@ -258,6 +267,9 @@ public final class TwoSites {
                 "the live site to be whole",
                 () -> (isPromoted() ? standby : first).machines.stream().allMatch(Machine::isLive));
         requireKept(late, List.of(loyal, roaming), forced);
+        if (trader != null) {
+            trader.reckon(this, late, !forced);
+        }
     }
 
     private void requireKept(SiteClient reader, List<SiteClient> clients, boolean mayLackOrders) {
@@ -305,7 +317,7 @@ public final class TwoSites {
         });
     }
 
-    private <T> T answer(Supplier<CompletableFuture<T>> question) {
+    <T> T answer(Supplier<CompletableFuture<T>> question) {
         long deadline = world.nanos() + PATIENCE.toNanos();
         CompletableFuture<T> asked;
         do {

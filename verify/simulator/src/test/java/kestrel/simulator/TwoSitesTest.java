@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,11 +13,12 @@ import org.junit.jupiter.api.Test;
 class TwoSitesTest {
     private static final long RUNS = 60;
 
-    @Test
-    void onlyOneSiteIsEverLiveAndItHasAllThatWasConfirmed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyOneSiteIsEverLiveAndItHasAllThatWasConfirmed(boolean withTrader) {
         List<String> failures = LongStream.range(0, RUNS)
                 .parallel()
-                .mapToObj(seed -> TwoSites.forSeed(seed, null))
+                .mapToObj(seed -> TwoSites.forSeed(seed, withTrader, null))
                 .filter(Result::failed)
                 .map(result -> result.seed() + ": " + result.failure())
                 .toList();

@@ -1,0 +1,48 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Sites.Stage;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteRequest.Kind;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class StandbyFitnessTest {
+    @Test
+    void noStandbyIsTakenOnThatTheArchiveDoesNotKnowOf() {
+        play(sites -> {
+            sites.insist(sites.first, Kind.FORGET, () -> sites.isAt(Stage.ALONE));
+            sites.first.loseArchive();
+            List<String> refusals = new ArrayList<>();
+
+            sites.first.ask(new SiteRequest(Kind.PAIR, Sites.FIRST.paired(9, "witness", 1000)), refusals::add);
+            sites.runFor(Duration.ofSeconds(2));
+
+            assertThat(refusals).singleElement().asString().contains("cannot write to its archive");
+            assertThat(sites.isAt(Stage.ALONE)).isTrue();
+        });
+    }
+
+    @Test
+    void aStandbyWithTooLittleMemoryIsNotReady() {
+        play(sites -> {
+            Machine small = sites.standby.members().getLast();
+            small.host.setHeapBytes(100 << 20);
+            small.stop(false, Duration.ofMillis(100));
+
+            sites.await("the live site to know", () -> sites.first.count(status -> status.shortfall().contains("100 MiB of heap")) > 0);
+        });
+    }
+
+    private static void play(Consumer<TwoSites> story) {
+        Result result = TwoSites.forStory(1, story);
+        assertThat(result.failed()).as(result.failure()).isFalse();
+    }
+}

@@ -168,6 +168,7 @@ public final class FolderEdits {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
             new Predecessors(folder).copyTo(backup, false);
+            new InheritanceFile(folder).copyWithoutKeysTo(backup);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

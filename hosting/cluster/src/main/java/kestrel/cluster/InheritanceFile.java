@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,30 @@ public final class InheritanceFile {
     /** The archive, with what it inherits. */
     Disk over(Disk own) {
         return Files.exists(file) ? TomlFile.read(file, toml -> read(toml, own)) : own;
+    }
+
+    /** For a backup: its venue's archives, by name, each with what that had yet to copy into it. */
+    public Map<String, Disk> overEach(Map<String, Disk> archives) {
+        Map<String, Disk> whole = new LinkedHashMap<>(archives);
+        whole.replaceAll((_, own) -> {
+            try {
+                return over(own) instanceof HeirDisk heir && !heir.pendingFolders().isEmpty() ? heir : own;
+            } catch (UncheckedIOException _) {
+                // Its reader says so.
+                return own;
+            }
+        });
+        return whole;
+    }
+
+    /** Leaves out the buckets, whose keys may not go into an archive. */
+    void copyWithoutKeysTo(Path backup) throws IOException {
+        if (Files.exists(file)) {
+            String folders = Stream.of(Files.readString(file).split("(?m)^(?=\\s*\\[)", -1))
+                    .filter(table -> !table.contains("secret_key"))
+                    .collect(Collectors.joining());
+            DurableFiles.write(backup.resolve(cluster.path().relativize(file)), folders, DurableFiles.PRIVATE);
+        }
     }
 
     public void write(HeirDisk heir) {

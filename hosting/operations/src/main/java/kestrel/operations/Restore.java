@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.cluster.InheritanceFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -75,7 +76,7 @@ public final class Restore {
         if (archives.isEmpty() || manifest.isInArchive()) {
             known.putAll(ArchivePlace.notedIn(saved));
         }
-        record = new EarlierRecord(manifest, saved.file(), known);
+        record = new EarlierRecord(manifest, saved.file(), new InheritanceFile(saved).overEach(known));
         record.requireLedger();
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(

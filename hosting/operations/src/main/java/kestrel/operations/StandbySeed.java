@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.cluster.InheritanceFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +45,7 @@ final class StandbySeed {
                 .filter(Files::exists)
                 .forEach(data -> Node.adopt(spec, standby.file().history(), new FolderDisk(data)));
         // All of it, since the standby may not reach that archive, and must outlive it.
-        var _ = new EarlierRecord(manifest, live.folder.file(), ArchivePlace.notedIn(FolderEdits.saved(copy)))
+        var _ = new EarlierRecord(manifest, live.folder.file(), new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))))
                 .handTo(standby, Long.MAX_VALUE);
         ClusterFolder.deleteTree(copy);
         DurableFiles.syncTree(standby.path());

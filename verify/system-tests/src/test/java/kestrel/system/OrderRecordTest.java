@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.cluster.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -23,6 +24,42 @@ class OrderRecordTest {
 
     @TempDir
     Path dir = Path.of("");
+
+    @Test
+    void aStandbyAndASecondRestoreGetWhatARestoredVenueHasYetToCopy() throws IOException {
+        try (TestCluster old = new TestCluster(dir.resolve("old"), "--set=restore_copy_bytes=0", "--set=funds_segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+            old.upAndFund();
+            while (old.logOf("funds-0", "funds-0").start() < 20_000) {
+                old.trade(500);
+            }
+            old.succeed("backup", "--to=" + dir.resolve("backup"));
+            old.succeed("down");
+        }
+        Invocation.in(dir.resolve("heir"), "restore", "--from=" + dir.resolve("backup")).output();
+        Path oldest = Path.of("funds-0", "0".repeat(20) + ".segment");
+        try (TestCluster heir = new TestCluster(ClusterFolder.open(dir.resolve("heir")))) {
+            // Only the operator's folder says where the old archive is, so the processes never finish the copy.
+            Path desk = Files.createDirectory(dir.resolve("desk"));
+            for (String part : List.of("cluster.toml", "jvm", "run", "data", "archive")) {
+                Files.createSymbolicLink(desk.resolve(part), heir.folder.path().resolve(part));
+            }
+            for (String id : List.of("cluster", "operator", "inherited")) {
+                DurableFiles.copy(heir.folder.credentialFile(id), ClusterFolder.open(desk).credentialFile(id));
+            }
+            Path inherited = heir.folder.credentialFile("inherited");
+            Files.writeString(inherited, Files.readString(inherited).replace("old/archive", "unmounted"));
+            heir.succeed("up");
+            heir.succeed("venue open");
+
+            Invocation.in(desk, "backup").output();
+            Invocation.in(desk, "standby init", "--out=" + dir.resolve("standby"), "--witness=" + dir.resolve("witness")).output();
+        }
+        Invocation.in(dir.resolve("second"), "restore", "--from=" + ClusterFolder.open(dir.resolve("heir")).archiveDir()).output();
+
+        for (String made : List.of("standby", "second")) {
+            assertThat(ClusterFolder.open(dir.resolve(made)).archiveDir().resolve(oldest)).exists();
+        }
+    }
 
     @Test
     void oldOrdersReadAsTheyDidWhenNewAndAreNeverDeniedOnceTheyHaveExpired() throws IOException {

@@ -192,7 +192,7 @@ public final class BackupCommands {
                 throw new CommandException("--no-archive does not go with --archive or --until");
             }
             if (!withoutArchive && archives.isEmpty()) {
-                return ArchivePlace.notedIn(FolderEdits.saved(from));
+                return ArchivePlace.toReplayAfter(FolderEdits.saved(from));
             }
             Map<String, Disk> named = new LinkedHashMap<>();
             archives.stream()

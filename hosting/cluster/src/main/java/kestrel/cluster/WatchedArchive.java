@@ -57,6 +57,10 @@ final class WatchedArchive {
         }
     }
 
+    static boolean wasLeft(Disk archive) {
+        return archive.exists(FOLDER + "/" + LEFT);
+    }
+
     boolean isWatchedBy(long clusterId, Watcher watcher) {
         List<String> marks = disk.listAfresh(FOLDER);
         return !marks.contains(LEFT) && marks.contains(mark(clusterId, watcher));

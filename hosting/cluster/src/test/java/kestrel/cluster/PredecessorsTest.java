@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -206,6 +207,10 @@ class PredecessorsTest {
         new ArchivePlace(first).use(new BucketSpec("http://127.0.0.1:1", "here", "bucket", "venue", "id", "key"));
 
         assertThat(post(restored).failure()).contains("no archive of it is known");
+        try (Stream<Path> backups = Files.list(first.archiveDir().resolve("backups"))) {
+            ClusterFolder backup = FolderEdits.saved(backups.findAny().orElseThrow());
+            assertThatThrownBy(() -> ArchivePlace.toReplayAfter(backup)).hasMessageContaining("to a bucket");
+        }
     }
 
     @Test

@@ -26,7 +26,6 @@ final class SimProcess implements Platform, Network {
     private static final long LONGEST_SLEEP_NANOS = 3_600_000_000_000L;
     private static final long LOOK_GAP_NANOS = 100_000_000;
 
-
     /** Simulated work takes no time, so it counts as fully loaded. */
     final Pacer pacer = new Pacer(this::nanos);
 

@@ -1,12 +1,11 @@
 package kestrel.cli.host;
 
-import kestrel.audit.Survey;
-import kestrel.replication.site.StandbyHas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.audit.Patience;
 import kestrel.audit.RemoteCluster;
+import kestrel.audit.Survey;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -16,6 +15,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Secrets;
 import kestrel.protocol.Encoder;
+import kestrel.replication.site.StandbyHas;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,19 +97,24 @@ public final class SecretCommand {
 
         /** A standby's members have the same names. */
         private void requireKnownToStandby(RemoteCluster remote, List<String> members) {
-            List<String> lacking = new ArrayList<>(members.stream().map(STANDBY::concat).toList());
+            List<String> lacking =
+                    new ArrayList<>(members.stream().map(STANDBY::concat).toList());
             lacking.removeAll(without);
             Patience patience = new Patience(PATIENCE);
             do {
                 members.stream()
                         .filter(member -> !without.contains(member))
-                        .flatMap(member -> remote.call(member, MessageType.ASK_STANDBY_HAS, new Encoder(), StandbyHas::read).stream())
+                        .flatMap(member ->
+                                remote
+                                        .call(member, MessageType.ASK_STANDBY_HAS, new Encoder(), StandbyHas::read)
+                                        .stream())
                         .flatMap(has -> has.newestSecret().stream())
                         .forEach(index -> lacking.remove(STANDBY + members.get(index)));
             } while (!lacking.isEmpty() && patience.waitMore(lacking.size()));
             if (!lacking.isEmpty()) {
-                throw new CommandException("these do not follow with the new secret: " + String.join(",", lacking)
-                        + "; copy the file to their hosts as credentials/followed-secret.toml, or name those that are down with --without");
+                throw new CommandException(
+                        "these do not follow with the new secret: " + String.join(",", lacking)
+                                + "; copy the file to their hosts as credentials/followed-secret.toml, or name those that are down with --without");
             }
         }
     }

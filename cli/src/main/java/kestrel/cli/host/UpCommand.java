@@ -1,6 +1,5 @@
 package kestrel.cli.host;
 
-import kestrel.operations.StandbyMoves;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +12,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Progress;
 import kestrel.operations.Standby;
+import kestrel.operations.StandbyMoves;
 import kestrel.protocol.Listing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

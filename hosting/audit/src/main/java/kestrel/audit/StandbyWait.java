@@ -1,16 +1,16 @@
 package kestrel.audit;
 
-import kestrel.history.Page;
-import kestrel.protocol.ledger.LedgerReader;
-import kestrel.protocol.ledger.LedgerRecord;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.cluster.CommandException;
+import kestrel.history.Page;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
+import kestrel.protocol.ledger.LedgerReader;
+import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.replication.site.StandbyHas;
 import kestrel.runtime.LoopThread;
 

@@ -69,7 +69,8 @@ public final class ArchivePlace {
     /** The same for a replay, which must not end in silence where the archive moved to a bucket. */
     public static Map<String, Disk> toReplayAfter(ClusterFolder backup) {
         Map<String, Disk> found = notedIn(backup);
-        if (new ArchivePlace(backup).bucket().isEmpty() && found.values().stream().anyMatch(WatchedArchive::wasLeft)) {
+        if (new ArchivePlace(backup).bucket().isEmpty()
+                && found.values().stream().anyMatch(WatchedArchive::wasLeft)) {
             throw new CommandException("the archive has moved from " + String.join(" and ", found.keySet())
                     + " to a bucket; name that one's archive.toml with --archive. If it is lost, name the folder");
         }

@@ -220,8 +220,15 @@ public final class Cluster implements AutoCloseable {
     public List<ProcessSpec> dialledElsewhere(List<ProcessSpec> wanted) {
         Set<String> members = wanted.isEmpty() ? Set.of() : reachedMembers();
         return wanted.stream()
-                .filter(process -> call(members, MessageType.ASK_ADDRESS, new Encoder().text(process.name()), Decoder::text, LISTENERS_PATIENCE).stream()
-                        .anyMatch(known -> !known.isEmpty() && !known.equals(process.address().toString())))
+                .filter(process -> call(
+                                members,
+                                MessageType.ASK_ADDRESS,
+                                new Encoder().text(process.name()),
+                                Decoder::text,
+                                LISTENERS_PATIENCE)
+                        .stream()
+                        .anyMatch(known -> !known.isEmpty()
+                                && !known.equals(process.address().toString())))
                 .toList();
     }
 
@@ -230,12 +237,17 @@ public final class Cluster implements AutoCloseable {
         return call(reachedMembers(), type, question, reader, patience);
     }
 
-    private <T> List<T> call(Set<String> names, MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
+    private <T> List<T> call(
+            Set<String> names, MessageType type, Encoder question, Function<Decoder, T> reader, Duration patience) {
         return loop.await(loop.call(() -> probe.call(names, type, question, reader, patience)));
     }
 
     private Set<String> reachedMembers() {
-        return insist(folder.members(Role.FUNDS).stream().filter(member -> member.partition() == 0).toList()).statuses().keySet();
+        return insist(folder.members(Role.FUNDS).stream()
+                        .filter(member -> member.partition() == 0)
+                        .toList())
+                .statuses()
+                .keySet();
     }
 
     private StatusProbe.Answers ask(List<ProcessSpec> wanted, Duration patience) {

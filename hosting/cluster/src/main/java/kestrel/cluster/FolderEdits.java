@@ -36,8 +36,13 @@ public final class FolderEdits {
     private static final String FOLLOWED_SECRET = FollowedFile.LATER_SECRET + ".toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
-    private static final Set<String> NOT_INHERITED =
-            Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET, OldWitness.CREDENTIAL + ".toml", "archive.toml", InheritanceFile.NAME + ".toml");
+    private static final Set<String> NOT_INHERITED = Set.of(
+            SECRET,
+            FOLLOWED,
+            FOLLOWED_SECRET,
+            OldWitness.CREDENTIAL + ".toml",
+            "archive.toml",
+            InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 

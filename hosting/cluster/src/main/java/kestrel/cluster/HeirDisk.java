@@ -45,7 +45,9 @@ public final class HeirDisk implements Disk {
 
     /** Those of them that no old archive in reach shows. */
     public List<String> absentFolders() {
-        return pendingFolders().stream().filter(folder -> inherited.names(folder).isEmpty()).toList();
+        return pendingFolders().stream()
+                .filter(folder -> inherited.names(folder).isEmpty())
+                .toList();
     }
 
     /** The files that were inherited with damage, and have not been mended since. An old archive that was out of reach may have them whole. */

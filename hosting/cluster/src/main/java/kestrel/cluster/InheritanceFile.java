@@ -1,8 +1,7 @@
 package kestrel.cluster;
 
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.platform.Disk;
@@ -41,7 +41,10 @@ public final class InheritanceFile {
         Map<String, Disk> whole = new LinkedHashMap<>(archives);
         whole.replaceAll((_, own) -> {
             try {
-                return over(own) instanceof HeirDisk heir && !heir.pendingFolders().isEmpty() ? heir : own;
+                return over(own) instanceof HeirDisk heir
+                                && !heir.pendingFolders().isEmpty()
+                        ? heir
+                        : own;
             } catch (UncheckedIOException _) {
                 // Its reader says so.
                 return own;

@@ -15,10 +15,18 @@ import org.junit.jupiter.api.io.TempDir;
 class HostFolderTest {
     @Test
     void aGatewaysHostGetsNoKeyToABucket(@TempDir Path files) throws IOException {
-        ClusterFolder folder = ClusterFolder.create(files.resolve("all"), new ClusterPlan(Layout.SMALL), new Listing(1, 1, List.of(), List.of()));
-        FolderEdits.setMembers(folder, folder.members().stream()
-                .map(process -> process.role() == Role.GATEWAY ? process.movedTo(new Address("127.0.0.2", process.address().port()), "edge") : process)
-                .toList());
+        ClusterFolder folder = ClusterFolder.create(
+                files.resolve("all"), new ClusterPlan(Layout.SMALL), new Listing(1, 1, List.of(), List.of()));
+        FolderEdits.setMembers(
+                folder,
+                folder.members().stream()
+                        .map(process -> process.role() == Role.GATEWAY
+                                ? process.movedTo(
+                                        new Address(
+                                                "127.0.0.2", process.address().port()),
+                                        "edge")
+                                : process)
+                        .toList());
         List<String> withKeys = List.of("archive.toml", "inherited.toml", "witness.toml");
         for (String name : withKeys) {
             Files.createFile(files.resolve("all/credentials", name));

@@ -81,10 +81,14 @@ final class EarlierRecord {
                     .toList();
             // The venue is told only of these archives, and not of those that they in turn were copying.
             heir.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
-            List<String> absent = unfinished.stream().flatMap(old -> old.absentFolders().stream()).distinct().toList();
+            List<String> absent = unfinished.stream()
+                    .flatMap(old -> old.absentFolders().stream())
+                    .distinct()
+                    .toList();
             if (!absent.isEmpty()) {
-                Progress.say("the old venue was still copying " + String.join(", ", absent)
-                        + " from an earlier archive, which cannot be read here; this folder lacks those older records, so keep that archive");
+                Progress.say(
+                        "the old venue was still copying " + String.join(", ", absent)
+                                + " from an earlier archive, which cannot be read here; this folder lacks those older records, so keep that archive");
             }
         } catch (UncheckedIOException e) {
             throw new CommandException("what came before the backup cannot be copied: " + e.getMessage(), e);

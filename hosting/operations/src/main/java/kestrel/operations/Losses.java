@@ -61,29 +61,6 @@ public final class Losses {
     /** What the new site would do again by itself. */
     private static final Set<Removal> EXPIRIES = Set.of(Removal.EXPIRY, Removal.EXPIRY_TIMER);
 
-    /** Tells a trade from any other that a site might make under its number. */
-    record Match(
-            int pair,
-            long tradeSeq,
-            long taker,
-            long takerOrder,
-            long maker,
-            long makerOrder,
-            long price,
-            long quantity) {
-        static Match of(Request taker, Trade trade) {
-            return new Match(
-                    taker.pair,
-                    trade.tradeSeq,
-                    taker.account,
-                    taker.order(),
-                    trade.makerAccount,
-                    trade.makerOrder,
-                    trade.price,
-                    trade.quantity);
-        }
-    }
-
     private final Markets markets;
     private final boolean keepsOrders;
     private final List<List<Object>> rows = new ArrayList<>();
@@ -109,23 +86,23 @@ public final class Losses {
         return counts.getOrDefault(kind, 0L);
     }
 
-    /** An entry of a shard's log. */
-    void addResults(long stamp, Decoder entry) {
-        addResults(stamp, entry, true, Set.of());
+    /** An entry of a shard's log, without the work that is kept. */
+    void addResults(long stamp, Decoder entry, BegunWork kept) {
+        addResults(stamp, entry, true, kept);
     }
 
-    /** The same, for one whose slice has been added. It leaves out the trades that are kept. */
-    void addTrades(long stamp, Decoder entry, Set<Match> kept) {
+    /** The same, for one whose slice has been added. */
+    void addTrades(long stamp, Decoder entry, BegunWork kept) {
         addResults(stamp, entry, false, kept);
     }
 
-    private void addResults(long stamp, Decoder entry, boolean withRequests, Set<Match> kept) {
+    private void addResults(long stamp, Decoder entry, boolean withRequests, BegunWork kept) {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-            if (kind == LaneRecord.REQUEST && withRequests) {
+            if (kind == LaneRecord.REQUEST && withRequests && !kept.hasRequest(results)) {
                 addRequest(stamp, results.request);
-            } else if (kind == LaneRecord.TRADE && !kept.contains(Match.of(results.request, results.trade))) {
+            } else if (kind == LaneRecord.TRADE && !kept.hasTrade(results)) {
                 addTrade(stamp, asSettled(results.request, results.trade));
             }
         }

@@ -32,7 +32,9 @@ final class LostMember {
         var survey = site.survey();
         List<String> survivors = successor.role() == Role.FUNDS
                 ? survivors(survey, successor)
-                : survey.wiring().spec().members(0).stream().filter(survey.processes()::containsKey).toList();
+                : survey.wiring().spec().members(0).stream()
+                        .filter(survey.processes()::containsKey)
+                        .toList();
         if (!survey.processes().keySet().containsAll(survivors)) {
             throw new CommandException(
                     "funds partition " + successor.partition() + " has no leader, so " + String.join(" and ", survivors)

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.cluster.InheritanceFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -17,6 +16,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
+import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.Placer;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;

@@ -350,13 +350,16 @@ public final class Salvage {
             return;
         }
         keptLaneEnds.put(lane, derived.laneStart(lane));
+        BegunWork kept = lane < wiring.shards()
+                ? new ShardAtCut(site, survey, prefixes, cut).begunWork(lane, keptStamp())
+                : new BegunWork();
         derived.readLane(lane, (stamp, entry, after) -> {
             if (stamp <= cut) {
                 keptLaneEnds.put(lane, after.position());
             } else {
                 listed.computeIfAbsent(lane, _ -> new HashSet<>()).add(stamp);
                 if (lane < wiring.shards()) {
-                    losses.addResults(stamp, entry);
+                    losses.addResults(stamp, entry, kept);
                 } else {
                     losses.addSlice(stamp, entry);
                 }

@@ -5,9 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,17 +23,12 @@ import kestrel.log.Folder;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
-import kestrel.matching.WorkBudget;
-import kestrel.node.Machines;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
-import kestrel.protocol.ResultReader;
-import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.ListAsset;
@@ -121,8 +114,8 @@ public final class StandbyLosses {
         long promotedMicros = Math.max(
                 cutMicros + 1,
                 kestrel.protocol.History.begunMicros(venue.listing().historyAt(cutMicros + 1)));
-        Set<Losses.Match> kept = new HashSet<>();
-        takenOver.forEach(shard -> finish(shard.machine(), promotedMicros, kept));
+        BegunWork kept = new BegunWork();
+        takenOver.forEach(shard -> kept.finish(shard.machine(), promotedMicros));
         takenOver.clear();
 
         Losses losses = new Losses(later.listing(), true);
@@ -136,26 +129,6 @@ public final class StandbyLosses {
             }
         });
         return losses;
-    }
-
-    /** The new site does the work that a shard had put off at the cut, such as the rest of an uncross, and makes those trades too. */
-    static void finish(DerivedMachine shard, long promotedMicros, Set<Losses.Match> made) {
-        Encoder results = new Encoder();
-        Encoder resume = new Encoder();
-        new SliceWriter(resume).resume();
-        long stamp = 0;
-        while (true) {
-            stamp = Stamp.next(stamp, promotedMicros, 0);
-            shard.apply(0, stamp, new Decoder().wrap(resume), results.clear());
-            if (results.isEmpty()) {
-                return;
-            }
-            for (ResultReader reader = new ResultReader().wrap(new Decoder().wrap(results)); reader.hasNext(); ) {
-                if (reader.next() == LaneRecord.TRADE) {
-                    made.add(Losses.Match.of(reader.request, reader.trade));
-                }
-            }
-        }
     }
 
     private boolean isLost(Entry entry) {
@@ -196,12 +169,7 @@ public final class StandbyLosses {
 
     /** The latest that a twin or the archive has, or else the empty one. */
     private Restored<DerivedMachine> stateBeforeCut(int shard) {
-        Function<Memory, DerivedMachine> machines = memory -> {
-            DerivedMachine machine =
-                    Machines.derived(memory, shard, venue.listing().shards(), WorkBudget.TRADES_PER_ENTRY);
-            machine.setAside(venue.placement().asideStamps(shard));
-            return machine;
-        };
+        Function<Memory, DerivedMachine> machines = ShardAtCut.machines(venue, shard);
         String service = ServiceNames.shard(shard);
         List<Folder> places = new ArrayList<>();
         old.names().forEach(name -> places.add(data(name).in(Store.snapshotPath(service))));

@@ -6,10 +6,7 @@ import java.util.List;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.ThisMachine;
-import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ProcessSpec;
-import kestrel.protocol.Decoder;
-import kestrel.protocol.Encoder;
 
 /**
  * Tells a standby's members of the addresses that this host's cluster file has changed. They read their own files only at their start,
@@ -21,8 +18,9 @@ public final class StandbyMoves {
     /** Before this host's processes are started. One that has its data and does not run may be on the machine that was given up. */
     public static void announce(Cluster cluster, Duration timeout) {
         List<ProcessSpec> arrivals = ThisMachine.members(cluster.folder()).stream()
-                .filter(process -> Files.notExists(cluster.folder().dataDir(process.name()).resolve("log"))
-                        || cluster.processes().pid(process.name()).isPresent())
+                .filter(process ->
+                        Files.notExists(cluster.folder().dataDir(process.name()).resolve("log"))
+                                || cluster.processes().pid(process.name()).isPresent())
                 .toList();
         List<ProcessSpec> moved = cluster.dialledElsewhere(arrivals);
         if (!moved.isEmpty() && cluster.sites().filter(SitesView::isStandby).isPresent()) {

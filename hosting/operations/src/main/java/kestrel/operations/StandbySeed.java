@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.cluster.InheritanceFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -8,6 +7,7 @@ import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
+import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.StandbyFolder;
 import kestrel.node.Node;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -45,7 +45,10 @@ final class StandbySeed {
                 .filter(Files::exists)
                 .forEach(data -> Node.adopt(spec, standby.file().history(), new FolderDisk(data)));
         // All of it, since the standby may not reach that archive, and must outlive it.
-        var _ = new EarlierRecord(manifest, live.folder.file(), new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))))
+        var _ = new EarlierRecord(
+                        manifest,
+                        live.folder.file(),
+                        new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))))
                 .handTo(standby, Long.MAX_VALUE);
         ClusterFolder.deleteTree(copy);
         DurableFiles.syncTree(standby.path());

@@ -2,9 +2,7 @@ package kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import kestrel.node.Machines;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -22,6 +20,7 @@ import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LossesTest {
     @Test
@@ -37,13 +36,15 @@ class LossesTest {
         assertThat(losses.rows()).extracting(List::getLast).containsExactly(6L, 7L);
     }
 
-    @Test
-    void theRestOfASweepThatBeganBeforeTheCutIsNotLost() {
-        Set<Losses.Match> kept = new HashSet<>();
-        StandbyLosses.finish(amidASweep(), 99, kept);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRestOfASweepThatBeganBeforeTheCutIsNotLost(boolean byTheShardsLogAlone) {
+        BegunWork kept = new BegunWork();
+        kept.finish(amidASweep(), 99);
         DerivedMachine old = amidASweep();
         Losses losses = new Losses(new Listing(1, 1, List.of(), List.of()), true);
 
+        Losses all = new Losses(new Listing(1, 1, List.of(), List.of()), true);
         for (int micros = 2; micros < 30; micros++) {
             Encoder slice = new Encoder();
             if (micros == 2) {
@@ -53,10 +54,16 @@ class LossesTest {
             }
             Encoder results = new Encoder();
             old.apply(0, Stamp.at(micros), new Decoder().wrap(slice), results);
-            losses.addTrades(Stamp.at(micros), new Decoder().wrap(results), kept);
+            if (byTheShardsLogAlone) {
+                losses.addResults(Stamp.at(micros), new Decoder().wrap(results), kept);
+            } else {
+                losses.addTrades(Stamp.at(micros), new Decoder().wrap(results), kept);
+            }
+            all.addTrades(Stamp.at(micros), new Decoder().wrap(results), new BegunWork());
         }
 
-        assertThat(kept).isNotEmpty();
+        assertThat(all.count("trade")).isGreaterThan(1);
+        assertThat(losses.count("request")).isEqualTo(byTheShardsLogAlone ? 1 : 0);
         assertThat(losses.count("trade")).isEqualTo(1);
     }
 

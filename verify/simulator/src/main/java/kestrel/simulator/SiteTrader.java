@@ -1,24 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.simworld.World;
-import kestrel.protocol.funds.Balance;
-import kestrel.protocol.client.Closure;
-import kestrel.protocol.Words;
-import kestrel.simworld.Host;
-import kestrel.protocol.funds.Call.Transfers.Row;
-import kestrel.protocol.client.Accounts;
-import kestrel.protocol.TimeInForce;
-import kestrel.protocol.Side;
-import kestrel.protocol.Request;
-import kestrel.protocol.Pair;
-import kestrel.platform.Agent;
-import kestrel.platform.Address;
-import kestrel.client.TransferBatch;
-import kestrel.client.ReportListener;
-import kestrel.client.Report;
-import kestrel.client.ClientOptions;
-import kestrel.client.ClientException;
-import kestrel.client.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +7,25 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.client.Client;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.client.Report;
+import kestrel.client.ReportListener;
+import kestrel.client.TransferBatch;
+import kestrel.platform.Address;
+import kestrel.platform.Agent;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.Words;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.Closure;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,8 @@ final class SiteTrader implements Agent, ReportListener {
         evidence = new Evidence(world, blueprint, false, false);
         begin(LongStream.rangeClosed(VAULT, LAST_ACCOUNT)
                 .boxed()
-                .flatMap(account -> Stream.of(new Row(account, pair.base(), FUNDS), new Row(account, pair.quote(), FUNDS)))
+                .flatMap(account ->
+                        Stream.of(new Row(account, pair.base(), FUNDS), new Row(account, pair.quote(), FUNDS)))
                 .toList());
         ClientOptions options = new ClientOptions(gateways, Blueprint.KEY, Blueprint.SECRET)
                 .accounts(Accounts.range(VAULT, LAST_ACCOUNT))
@@ -122,7 +123,8 @@ final class SiteTrader implements Agent, ReportListener {
         }
         for (int index = 0; index < batches.size(); index++) {
             TransferBatch batch = batch(index);
-            long repeated = sites.answer(() -> reader.client().transfer(batch, _ -> {})).repeated();
+            long repeated =
+                    sites.answer(() -> reader.client().transfer(batch, _ -> {})).repeated();
             if (index < confirmed && repeated != batches.get(index).size()) {
                 throw new Failure("the live site lacks the trader's confirmed batch " + index);
             }
@@ -153,7 +155,10 @@ final class SiteTrader implements Agent, ReportListener {
         } else {
             Side side = Dice.pick(random, List.of(Side.values()));
             long ticks = RequestMix.MIDDLE_TICKS + random.nextInt(-2, 3);
-            send(own, new Request().limit(account, ++lastId, pair.id(), side, TimeInForce.GTC, ticks, random.nextInt(1, 5)));
+            send(
+                    own,
+                    new Request()
+                            .limit(account, ++lastId, pair.id(), side, TimeInForce.GTC, ticks, random.nextInt(1, 5)));
             uncancelled.add(new Order(account, lastId));
         }
     }

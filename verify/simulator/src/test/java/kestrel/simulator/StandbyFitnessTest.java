@@ -37,7 +37,9 @@ class StandbyFitnessTest {
             small.host.setHeapBytes(100 << 20);
             small.stop(false, Duration.ofMillis(100));
 
-            sites.await("the live site to know", () -> sites.first.count(status -> status.shortfall().contains("100 MiB of heap")) > 0);
+            sites.await(
+                    "the live site to know",
+                    () -> sites.first.count(status -> status.shortfall().contains("100 MiB of heap")) > 0);
         });
     }
 

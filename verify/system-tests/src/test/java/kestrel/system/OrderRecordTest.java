@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.cluster.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.OrderFile;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +27,11 @@ class OrderRecordTest {
 
     @Test
     void aStandbyAndASecondRestoreGetWhatARestoredVenueHasYetToCopy() throws IOException {
-        try (TestCluster old = new TestCluster(dir.resolve("old"), "--set=restore_copy_bytes=0", "--set=funds_segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+        try (TestCluster old = new TestCluster(
+                dir.resolve("old"),
+                "--set=restore_copy_bytes=0",
+                "--set=funds_segment_bytes=4096",
+                "--set=snapshot_interval_ms=300")) {
             old.upAndFund();
             while (old.logOf("funds-0", "funds-0").start() < 20_000) {
                 old.trade(500);
@@ -35,7 +39,8 @@ class OrderRecordTest {
             old.succeed("backup", "--to=" + dir.resolve("backup"));
             old.succeed("down");
         }
-        Invocation.in(dir.resolve("heir"), "restore", "--from=" + dir.resolve("backup")).output();
+        Invocation.in(dir.resolve("heir"), "restore", "--from=" + dir.resolve("backup"))
+                .output();
         Path oldest = Path.of("funds-0", "0".repeat(20) + ".segment");
         try (TestCluster heir = new TestCluster(ClusterFolder.open(dir.resolve("heir")))) {
             // Only the operator's folder says where the old archive is, so the processes never finish the copy.
@@ -44,7 +49,8 @@ class OrderRecordTest {
                 Files.createSymbolicLink(desk.resolve(part), heir.folder.path().resolve(part));
             }
             for (String id : List.of("cluster", "operator", "inherited")) {
-                DurableFiles.copy(heir.folder.credentialFile(id), ClusterFolder.open(desk).credentialFile(id));
+                DurableFiles.copy(
+                        heir.folder.credentialFile(id), ClusterFolder.open(desk).credentialFile(id));
             }
             Path inherited = heir.folder.credentialFile("inherited");
             Files.writeString(inherited, Files.readString(inherited).replace("old/archive", "unmounted"));
@@ -52,12 +58,22 @@ class OrderRecordTest {
             heir.succeed("venue open");
 
             Invocation.in(desk, "backup").output();
-            Invocation.in(desk, "standby init", "--out=" + dir.resolve("standby"), "--witness=" + dir.resolve("witness")).output();
+            Invocation.in(
+                            desk,
+                            "standby init",
+                            "--out=" + dir.resolve("standby"),
+                            "--witness=" + dir.resolve("witness"))
+                    .output();
         }
-        Invocation.in(dir.resolve("second"), "restore", "--from=" + ClusterFolder.open(dir.resolve("heir")).archiveDir()).output();
+        Invocation.in(
+                        dir.resolve("second"),
+                        "restore",
+                        "--from=" + ClusterFolder.open(dir.resolve("heir")).archiveDir())
+                .output();
 
         for (String made : List.of("standby", "second")) {
-            assertThat(ClusterFolder.open(dir.resolve(made)).archiveDir().resolve(oldest)).exists();
+            assertThat(ClusterFolder.open(dir.resolve(made)).archiveDir().resolve(oldest))
+                    .exists();
         }
     }
 

@@ -1,15 +1,7 @@
 package kestrel.system;
 
-import kestrel.cluster.ClusterPlan;
-import kestrel.protocol.funds.Call;
-import kestrel.protocol.client.Accounts;
-import kestrel.client.TransferBatch;
-import kestrel.client.ClientException;
-import kestrel.client.ClientOptions;
-import kestrel.client.BlockingClient;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,15 +10,23 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
+import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
+import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.Call;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -172,7 +172,10 @@ class StandbyTest {
         TestCluster.awaitSettled(site.folder.path());
         String before = site.succeed("balances");
         TransferBatch batch = new TransferBatch(reference, List.of(new Call.Transfers.Row(1, 0, -1)));
-        ClientOptions options = site.folder.clientOptions(site.folder.operator(), 0).accounts(Accounts.none()).callTimeout(Duration.ofSeconds(1));
+        ClientOptions options = site.folder
+                .clientOptions(site.folder.operator(), 0)
+                .accounts(Accounts.none())
+                .callTimeout(Duration.ofSeconds(1));
         try (BlockingClient client = BlockingClient.connect(options, Duration.ofMinutes(1), _ -> {})) {
             TestCluster.await(() -> {
                 assertThatThrownBy(() -> client.transfer(batch, _ -> {})).isInstanceOf(ClientException.class);
@@ -216,7 +219,8 @@ class StandbyTest {
                 // As a supervisor would start it.
                 move(second, "matching-0");
                 second.handle.processes().start(List.of("matching-0"));
-                TestCluster.await(() -> first.succeed("standby status").contains("matching-0 runs, but cannot be dialled"));
+                TestCluster.await(
+                        () -> first.succeed("standby status").contains("matching-0 runs, but cannot be dialled"));
                 second.succeed("up");
                 awaitReady(first);
                 awaitReady(second);
@@ -237,7 +241,10 @@ class StandbyTest {
         ClusterFolder.deleteTree(site.folder.dataDir(name));
         Address old = site.folder.member(name).address();
         Path file = site.folder.path().resolve("cluster.toml");
-        Files.writeString(file, Files.readString(file).replace(old + "\"", new Address(old.host(), ClusterPlan.findFreePorts(1)) + "\""));
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(old + "\"", new Address(old.host(), ClusterPlan.findFreePorts(1)) + "\""));
         site.folder.reload();
     }
 

@@ -1,6 +1,5 @@
 package kestrel.replication.site;
 
-import kestrel.state.Heaps;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,6 +15,7 @@ import kestrel.protocol.Placement;
 import kestrel.replication.Learner;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.state.Heaps;
 
 /** A standby member's links to the live site's members, which take it for a tool. */
 final class FollowedSite implements Agent {

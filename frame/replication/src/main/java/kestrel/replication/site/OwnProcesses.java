@@ -1,11 +1,10 @@
 package kestrel.replication.site;
 
-import kestrel.replication.watch.Census;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.Mesh;
@@ -16,6 +15,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Release;
 import kestrel.protocol.Rulebook;
+import kestrel.replication.watch.Census;
 
 /** What the other processes of a standby say of themselves. */
 final class OwnProcesses {
@@ -53,7 +53,8 @@ final class OwnProcesses {
     String shortfall() {
         for (Map.Entry<String, Integer> process : missed.entrySet()) {
             if (process.getValue() > MOST_MISSED) {
-                return process.getKey() + " runs, but cannot be dialled at " + mesh.spec().process(process.getKey()).address()
+                return process.getKey() + " runs, but cannot be dialled at "
+                        + mesh.spec().process(process.getKey()).address()
                         + "; if it has moved, run kestrel up on its host";
             }
         }

@@ -1,11 +1,11 @@
 package kestrel.replication.site;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
@@ -69,7 +69,10 @@ public final class PairNotes {
         }
         pairing = committed.sites().pairing();
         writeAt = Agent.IDLE;
-        submit(host.mesh().self(), committed, done -> writeAt = host.platform().nanos() + (done ? CHECK_GAP_NANOS : RETRY_NANOS));
+        submit(
+                host.mesh().self(),
+                committed,
+                done -> writeAt = host.platform().nanos() + (done ? CHECK_GAP_NANOS : RETRY_NANOS));
     }
 
     /** For a venue that is yet to be logged, since the archive may be away from then on. Its name sorts after the members' notes. */
@@ -79,7 +82,8 @@ public final class PairNotes {
 
     private void submit(String writer, Venue venue, Consumer<Boolean> done) {
         String name = HexFormat.of().toHexDigits(venue.sites().pairing()) + "-" + writer + ".pair";
-        Encoder note = venue.sites().write(new Encoder().varint(venue.listing().history()).varint(venue.version()));
+        Encoder note = venue.sites()
+                .write(new Encoder().varint(venue.listing().history()).varint(venue.version()));
         worker = worker == null ? host.platform().newWorker("standby-note") : worker;
         worker.submit(() -> write(name, note), done);
     }

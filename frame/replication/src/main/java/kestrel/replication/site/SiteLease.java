@@ -1,6 +1,5 @@
 package kestrel.replication.site;
 
-import kestrel.state.Heaps;
 import java.util.Arrays;
 import java.util.Objects;
 import kestrel.pipeline.mesh.MessageType;
@@ -9,6 +8,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
+import kestrel.state.Heaps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,7 @@ public final class SiteLease {
         return standby.copied();
     }
 
-    /** @param lastingStamp up to which the caller knows that no standby without it can be promoted */
+    /** The caller knows that no standby can be promoted without all up to {@code lastingStamp}. */
     public StandbyHas standbyHas(long lastingStamp) {
         return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()), standby.withNewestSecret());
     }

@@ -126,8 +126,10 @@ public final class SitePlanner {
     }
 
     private void noteAndPair(Venue led, Sites pair, Consumer<String> answer) {
-        String refusal = group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
-        notes.noteAhead(led.withSites(pair).nextVersion(), noted -> answer.accept(noted ? want(led.sites(), pair) : refusal));
+        String refusal =
+                group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
+        notes.noteAhead(
+                led.withSites(pair).nextVersion(), noted -> answer.accept(noted ? want(led.sites(), pair) : refusal));
     }
 
     private void change(SiteRequest.Kind kind, Sites now, Consumer<String> answer) {

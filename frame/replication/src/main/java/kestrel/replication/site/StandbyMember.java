@@ -295,7 +295,15 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
-        return waitsFor().isEmpty() ? census.heapCensus().outgrown(census.heaps(), followed.heaps(), owner.stateBytes(), spec.twins().size() - 1).orElseGet(processes::shortfall) : waitsFor();
+        return waitsFor().isEmpty()
+                ? census.heapCensus()
+                        .outgrown(
+                                census.heaps(),
+                                followed.heaps(),
+                                owner.stateBytes(),
+                                spec.twins().size() - 1)
+                        .orElseGet(processes::shortfall)
+                : waitsFor();
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

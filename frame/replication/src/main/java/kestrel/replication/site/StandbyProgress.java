@@ -110,7 +110,10 @@ final class StandbyProgress {
     }
 
     List<Integer> withNewestSecret() {
-        return members.values().stream().filter(heard -> heard.link.sharesNewestSecret()).map(heard -> heard.report.member).toList();
+        return members.values().stream()
+                .filter(heard -> heard.link.sharesNewestSecret())
+                .map(heard -> heard.report.member)
+                .toList();
     }
 
     void forEachLink(ObjIntConsumer<Link> action) {

@@ -100,15 +100,17 @@ public final class HeapCensus {
     public synchronized Optional<String> outgrown(Heaps own, Heaps live, long fundsBytes, int settlement) {
         return outgrown("funds", own.funds(), live.funds(), PROCESS_BYTES + ROOM_PER_STATE_BYTE * fundsBytes)
                 .or(() -> outgrown("matching", own.matching(), live.matching(), roomFor(0, settlement - 1)))
-                .or(() -> outgrown("settlement", own.settlement(), live.settlement(), roomFor(settlement, settlement + 1)));
+                .or(() -> outgrown(
+                        "settlement", own.settlement(), live.settlement(), roomFor(settlement, settlement + 1)));
     }
 
     private static Optional<String> outgrown(String kind, long own, long live, long room) {
         long needed = Math.min(live, room);
         return own >= needed || live == Long.MAX_VALUE
                 ? Optional.empty()
-                : Optional.of("a " + kind + " process has " + own / MIB + " MiB of heap, less than at the live site, and needs "
-                        + Math.ceilDiv(needed, MIB) + "; give it more memory");
+                : Optional.of("a " + kind + " process has " + own / MIB
+                        + " MiB of heap, less than at the live site, and needs " + Math.ceilDiv(needed, MIB)
+                        + "; give it more memory");
     }
 
     private BookHolder bookHolder(String process, List<List<String>> twins, BiPredicate<String, Integer> isLive) {

@@ -14,15 +14,17 @@ class WitnessFilesTest {
 
     @Test
     void storageOnWhichBothADetachAndAPromotionCouldSucceedIsRefused() {
-        Disk overwrites = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-            if (!method.getName().equals("renameIfAbsent")) {
-                return method.invoke(sound, arguments);
-            }
-            sound.rename((String) arguments[0], (String) arguments[1]);
-            return true;
-        });
+        Disk overwrites = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("renameIfAbsent")) {
+                        return method.invoke(sound, arguments);
+                    }
+                    sound.rename((String) arguments[0], (String) arguments[1]);
+                    return true;
+                });
 
-        assertThatThrownBy(new WitnessFiles(overwrites, 7, "funds-0")::begin).hasMessageContaining("replace another's file");
+        assertThatThrownBy(new WitnessFiles(overwrites, 7, "funds-0")::begin)
+                .hasMessageContaining("replace another's file");
         assertThat(new WitnessFiles(sound, 7, "funds-0").begin()).isEqualTo(WitnessFiles.Word.NONE);
     }
 }

@@ -1,6 +1,5 @@
 package kestrel.replication.watch;
 
-import kestrel.state.Heaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import kestrel.pipeline.health.MemoryUse;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
 import kestrel.state.BookUse;
+import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
 
 class HeapCensusTest {
@@ -48,7 +48,8 @@ class HeapCensusTest {
 
         assertThat(census.outgrown(live, live, 3000 * MIB, SETTLEMENT)).isEmpty();
         assertThat(census.outgrown(smaller, live, 400 * MIB, SETTLEMENT)).isEmpty();
-        assertThat(census.outgrown(smaller, live, 500 * MIB, SETTLEMENT).orElseThrow()).startsWith("a funds process");
+        assertThat(census.outgrown(smaller, live, 500 * MIB, SETTLEMENT).orElseThrow())
+                .startsWith("a funds process");
         assertThat(census.outgrown(smallest, live, 0, SETTLEMENT).orElseThrow()).startsWith("a matching process");
     }
 

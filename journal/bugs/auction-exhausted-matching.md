@@ -12,6 +12,7 @@ A twin that already cannot hold its book needs more heap once, in `jvm/NAME.opti
 
 **Cost.** A given heap admits 44% of the plain orders that it did: 17 million in the 6 GiB of an existing folder. On a shared host matching gets a larger share, and the other limits fall by a tenth.
 
-**Not counted.** A breaker keeps a row of 64 bytes for each price that has traded within its window, which no count of orders bounds.
+**Not taken.** The upgrade does not raise an existing folder's heap by itself. The file is the operator's, and its `6g` may be what a host was sized by. A process that silently doubles can be killed by the kernel,
+both twins alike, where the old heap only refuses orders. A machine of 8 GiB would gain nothing either.
 
 **Test.** `BookBytesTest`, which holds the figure against a real shard's memory.

@@ -123,6 +123,11 @@ public final class Rules {
         return reach(Rulebook.V0_6_0);
     }
 
+    /** A shard whose breakers hold very many prices merges trades that are close in time. */
+    public boolean boundBreakers() {
+        return reach(Rulebook.V0_6_0);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -8,6 +8,7 @@ import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /**
  * Says which prices a pair's breaker allows. Buys are bounded by the lowest trade in the window, and sells by the highest. For
@@ -20,7 +21,13 @@ final class Breakers {
 
     private static final Side[] SIDES = Side.values();
 
+    /** No count of orders bounds the prices that have traded, so beyond this many a queue grows by one for each part of its window. */
+    private static final int EXACT_TRADES = 1 << 14;
+
+    private static final int WINDOW_PARTS = 256;
+
     private final PriceLimits limits;
+    private final Rules rules;
 
     /** By ladder and price. */
     private final RecordTable trades;
@@ -30,8 +37,9 @@ final class Breakers {
 
     private long nowMicros;
 
-    Breakers(Memory memory, PriceLimits limits) {
+    Breakers(Memory memory, PriceLimits limits, Rules rules) {
         this.limits = limits;
+        this.rules = rules;
         trades = memory.newTable(NEIGHBOURS + 1);
         queues = memory.newArray();
     }
@@ -71,8 +79,15 @@ final class Breakers {
                 remove(ladder, last(ladder));
             }
             int last = last(ladder);
-            trades.set(last != NONE && trades.keyB(last) == price ? last : append(ladder, price), TIME, micros);
+            boolean merges = last != NONE && (trades.keyB(last) == price || mayStandIn(last, pair, micros));
+            trades.set(merges ? last : append(ladder, price), TIME, micros);
         }
+    }
+
+    /** The last of a queue is the stricter bound, so to keep it for the new trade's window allows nothing more. */
+    private boolean mayStandIn(int last, Pair pair, long micros) {
+        long part = Math.max(1, pair.protection().breaker().windowMicros() / WINDOW_PARTS);
+        return trades.size() >= EXACT_TRADES && rules.boundBreakers() && trades.get(last, TIME) / part == micros / part;
     }
 
     /** Goes before a pair gets new terms. A longer window must not depend on when the last one was looked at. */

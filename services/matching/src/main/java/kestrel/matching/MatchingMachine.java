@@ -73,7 +73,7 @@ public final class MatchingMachine implements DerivedMachine {
         extras = new Extras(memory);
         limits = new PriceLimits(memory, pairs, rules);
         Memory added = memory.addedIn(Rulebook.V0_6);
-        breakers = new Breakers(added, limits);
+        breakers = new Breakers(added, limits, rules);
         phases = new Phases(added, pairs, results);
         Overlap overlap = new Overlap(added, books, budget);
         RestingOrders resting = new RestingOrders(books, extras, new QuotedLevels(added), rules);

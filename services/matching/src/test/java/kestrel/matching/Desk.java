@@ -30,7 +30,9 @@ import kestrel.state.Memory;
 final class Desk {
     static final int PAIR = 7;
 
-    private final MatchingMachine machine = new MatchingMachine(new Memory());
+    final Memory memory = new Memory();
+
+    private final MatchingMachine machine = new MatchingMachine(memory);
     private final Pair pair;
     private long lastId;
     private RequestOptions nextOptions = RequestOptions.NONE;

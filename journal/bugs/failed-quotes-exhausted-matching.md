@@ -12,6 +12,6 @@ Dropping the levels would have taken what was asked for out of `history`, and ou
 
 **Cost.** A matching heap under 4 GiB, or more than three partitions with the default one, has a shorter backlog, and so refuses sooner in a burst.
 
-**Not covered.** That room is not taken from the tables', and is for one shard of a process at a time. By arithmetic, full books beside a full backlog of the largest requests, or several such backlogs, can still exceed the heap.
+**Not covered.** See [a backlog beside full books](backlog-beside-full-books.md).
 
 **Test.** `QuoteBacklogTest.quotesThatFailOrAreOutdatedTakeAQuotesRoomUnlessTheyPullALadder` and `theBacklogFitsASmallHeap`.

@@ -129,6 +129,18 @@ final class BookRoom {
         return parts.stream().filter(part -> part.indexOf(shard) >= 0);
     }
 
+    /** The least that any matching process has left once its books take all that they can. */
+    static long heapBesideBooks(Heaps heaps) {
+        long least = heaps.matching();
+        for (BookHolder holder : heaps.bookHolders()) {
+            long books = holder.places().values().stream()
+                    .mapToLong(use -> bytes(use.made().orders(), use.made().notes()))
+                    .sum();
+            least = Math.min(least, holder.heapBytes() - books);
+        }
+        return least;
+    }
+
     static long bytes(long orders, long notes) {
         return orders * Limits.RESTING_ORDER_BYTES + notes * Limits.NOTE_BYTES;
     }

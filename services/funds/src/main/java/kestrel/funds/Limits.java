@@ -100,7 +100,7 @@ public record Limits(
         // Each order may yet open a balance by trading.
         double scale = Math.min(1, settled / ((double) own.balances + own.openOrders));
         long resting = (long) (room(heaps.matching()) / RESTING_ORDER_BYTES) / heaps.partitions();
-        double waiting = (double) heaps.matching() / BACKLOG_BYTES / heaps.partitions();
+        double waiting = (double) BookRoom.heapBesideBooks(heaps) / BACKLOG_BYTES / heaps.partitions();
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,

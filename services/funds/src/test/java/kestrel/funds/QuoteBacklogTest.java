@@ -4,11 +4,15 @@ import static kestrel.funds.FakeVenue.BTC_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
+import kestrel.state.BookHolder;
+import kestrel.state.BookPlaces;
+import kestrel.state.BookUse;
 import kestrel.state.Heaps;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,20 @@ class QuoteBacklogTest extends Story {
         long large = 25L << 30;
         assertThat(Limits.DEFAULT.fitting(new Heaps(large, 256 << 20, large, 1)).shardBacklog())
                 .isEqualTo(Limits.DEFAULT.shardBacklog() / 16);
+    }
+
+    @Test
+    void theBacklogFitsWhatTheBooksHaveLeft() {
+        long large = 25L << 30;
+        long heap = BookRoom.bytes(8_000_000, 1_000_000) + (512 << 20);
+        BookUse half = new BookUse(new BookPlaces(4_000_000, 500_000), BookPlaces.NONE);
+        List<BookHolder> holders =
+                List.of(new BookHolder(heap, Map.of(0, half, 1, half)), new BookHolder(heap, Map.of(2, BookUse.NONE)));
+
+        assertThat(Limits.DEFAULT
+                        .fitting(new Heaps(large, heap, large, 1, holders))
+                        .shardBacklog())
+                .isEqualTo(Limits.DEFAULT.shardBacklog() / 8);
     }
 
     @Test

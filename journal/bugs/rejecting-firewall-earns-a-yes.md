@@ -6,8 +6,8 @@ Found by a model tester that had not written the code.
 
 **Cause.** A refused connection passed for proof of death. `restart` and `process remove` asked whether a funds member still heard the process, but that list had only twins and spares.
 
-**Fix.** Members name every process with which they have a link, and a silent process gets a yes only if none names it.
+**Fix.** Members name every process with which they have a link, and a silent process gets a yes only if none names it. A second tester then walled off the asker, or the process, from all the others. So a refusal now counts only on the process's own host.
 
 **Test.** `StopLeaseTest.aMemberThatOnlyTheAskerCannotReachGetsNoYes`.
 
-**Cost.** A process whose links did not close, as after a reboot, gets its yes once they have timed out.
+**Cost.** A dead process gets no yes from another host. A process whose links did not close, as after a reboot, gets its yes once they have timed out.

@@ -160,9 +160,9 @@ public final class Cluster implements AutoCloseable {
         return state(process, insist(List.of(process)));
     }
 
-    /** Unlike one that is paused, or out of this machine's reach. */
+    /** Unlike one that is paused, or on another machine, whose firewall could refuse for it. */
     public boolean seemsDown(ProcessSpec process) {
-        return processes.pid(process.name()).isEmpty() && Listeners.refuses(process);
+        return ThisMachine.hosts(process) && processes.pid(process.name()).isEmpty() && Listeners.refuses(process);
     }
 
     /** For a decision that rests on a process being down. */

@@ -143,10 +143,9 @@ public final class Readiness {
         if (process.role() == Role.GATEWAY
                 ? statusNow(name).isEmpty()
                 : Site.status(survey, name).isEmpty()) {
-            // A firewall can refuse a connection too, so only the members can tell that it serves nobody.
             return Site.unless(
                     !isHeardByFunds(name) && (stopsAtOnce || site.cluster.seemsDown(process)),
-                    name + " does not answer, but may still run; if it hangs, kill it");
+                    name + " does not answer, but may still run; ask on its own host, and kill it if it hangs");
         }
         StopPermit permit = new StopPermit(site, survey);
         if (!serves(process)) {

@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.platform.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -93,6 +94,13 @@ class StopLeaseTest {
             Invocation asked = Invocation.of("ready-to-stop", "--dir=" + elsewhere, "funds-2", "--timeout=0.2");
             assertThat(asked.code()).isNotZero();
             assertThat(asked.err()).contains("funds-2 does not answer, but may still run");
+
+            // No interface has this address, so it stands for another machine, which refuses everyone.
+            Address spare = folder.member("spare-0").address();
+            Files.writeString(
+                    elsewhere.resolve("cluster.toml"),
+                    Files.readString(dir.resolve("cluster.toml")).replace(spare.toString(), "0.0.0.0:" + spare.port()));
+            assertThat(Invocation.of("ready-to-stop", "--dir=" + elsewhere, "spare-0", "--timeout=0.2").code()).isNotZero();
         }
     }
 

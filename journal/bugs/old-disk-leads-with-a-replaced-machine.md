@@ -8,6 +8,7 @@ Found by a model tester that had not written the code.
 
 **Fix.** That is allowed only within 30 s of the pair's last commit, and a successor of either waits 33 s (`PairLease`). The commit's stamp is the lease, so nothing more is synced, and both members' clocks must agree.
 A first version compared the clocks with the stamp alone, and five of the simulator's seeds stayed down under wrong clocks. Each member now keeps its own clock's skew, when that changes.
+It also took any member that had ever moved, or was added, for a successor once it lost its disk, as seed 1000136 and a model tester showed. Its partner now remembers that it has counted.
 The checks of the member's own log, which caught only older images, are gone. So a member with an empty disk can again rejoin while another is out.
 
 **Tests.** In `ReplacedMachineTest`, `itMakesNoSecondVenueWithAnImageFromItsLastMoment` and `norIfOneClockIsWrong`. The simulator's drill now takes such images, and the model no longer leaves them out.

@@ -123,13 +123,15 @@ class ReplacedMachineTest {
         assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
     }
 
-    @Test
-    void aSuccessorThatHasCountedRestartsWithoutAMemberThatIsOut() {
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "d"})
+    void aSuccessorThatHasCountedRestartsWithoutAMemberThatIsOut(String emptied) {
         trio.host("c").cutPower();
         replace();
         trio.host("b").cutPower();
         trio.runSeconds(100);
         List.of("a", "d").forEach(name -> trio.host(name).cutPower());
+        trio.host(emptied).disk().wipe();
         trio.runSeconds(20);
         trio.start("a");
         trio.start("c", "d", movedFile());

@@ -319,6 +319,7 @@ public final class Consensus {
                             PairLease.Times.of(group, log),
                             group.isRefilling() || tail.position() == 0,
                             leader != null,
+                            !group.isSuccessor(member),
                             group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
@@ -377,6 +378,7 @@ public final class Consensus {
         observe(term);
         Invariant.check(leader == null, "a term has one leader");
         if (follower == null || !follower.link.equals(from)) {
+            group.onRecovered(group.indexOf(from));
             follower = new Follower(group, log, store, from, scratch);
             election.standDown(0);
         }

@@ -105,6 +105,7 @@ final class FollowerFeed {
             synced = durable;
             countedAt = nowNanos;
             heard = true;
+            group.onRecovered(member);
         }
         boolean wantsResend = reply.flag();
         Cursor matched = new Cursor(reply.varint(), reply.i32());

@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.log.Folder;
@@ -53,8 +54,8 @@ public final class Group {
     private long term;
     private int votedFor = NOBODY;
     private boolean refilling;
-    /** How often this member had moved when it last recovered on this disk. */
-    private long recoveredAs;
+    /** For each member, how often it had moved when this one last knew it to have recovered. */
+    private final long[] recoveredAs = new long[ClusterSpec.MEMBERS];
 
     private boolean mayLackMoves;
     private long skewMicros;
@@ -87,7 +88,7 @@ public final class Group {
             // Earlier releases kept it here, and nothing after it.
             boolean wasRefilling = saved.hasRemaining() && saved.flag();
             mayLackMoves = !saved.hasRemaining() || saved.flag();
-            recoveredAs = saved.hasRemaining() ? saved.varint() : 0;
+            Arrays.setAll(recoveredAs, _ -> saved.hasRemaining() ? saved.varint() : 0);
             skewMicros = saved.hasRemaining() ? saved.signed() : 0;
             if (wasRefilling) {
                 setRefilling(true);
@@ -122,16 +123,21 @@ public final class Group {
         }
     }
 
-    /** Whether this machine has taken another's place, and has yet to recover in it. */
-    boolean isSuccessor() {
-        return incarnations().get(self).number() != recoveredAs;
+    /** Whether that member's machine has taken another's place, and is not known to have recovered in it. */
+    boolean isSuccessor(int member) {
+        return incarnations().get(member).number() != recoveredAs[member];
     }
 
     /** Blocks until it is durable. */
     void onRecovered() {
         setRefilling(false);
-        if (isSuccessor()) {
-            recoveredAs = incarnations().get(self).number();
+        onRecovered(self);
+    }
+
+    /** Blocks until it is durable, if it is news. */
+    void onRecovered(int member) {
+        if (isSuccessor(member)) {
+            recoveredAs[member] = incarnations().get(member).number();
             record(term, votedFor);
         }
     }
@@ -190,16 +196,9 @@ public final class Group {
         Invariant.check(newTerm >= term, "terms rise");
         term = newTerm;
         votedFor = vote;
-        RecordFile.replace(
-                host.folder(""),
-                TERM_FILE,
-                new Encoder()
-                        .varint(term)
-                        .signed(votedFor)
-                        .flag(false)
-                        .flag(mayLackMoves)
-                        .varint(recoveredAs)
-                        .signed(skewMicros));
+        Encoder out = new Encoder().varint(term).signed(votedFor).flag(false).flag(mayLackMoves);
+        Arrays.stream(recoveredAs).forEach(out::varint);
+        RecordFile.replace(host.folder(""), TERM_FILE, out.signed(skewMicros));
     }
 
     public void note(String message) {

@@ -27,19 +27,20 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-    /** A member's term and log, whether it has lost a log that it had, whether it leads, and which machines it takes for the members. */
+    /** A member's term and log, whether it has lost a log that it had, whether it leads, whether it has seen the asker's machine recovered, and which machines it takes for the members. */
     record Standing(
-            long term, Tail tail, PairLease.Times times, boolean refilling, boolean leads, List<Incarnation> members) {
+            long term, Tail tail, PairLease.Times times, boolean refilling, boolean leads,
+            boolean knowsAsker, List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            times.write(out).flag(refilling).flag(leads).list(members, Incarnation::write);
+            times.write(out).flag(refilling).flag(leads).flag(knowsAsker).list(members, Incarnation::write);
         }
 
         static Standing read(Decoder in) {
             return new Standing(
                     in.varint(),
                     Tail.read(in),
-                    PairLease.Times.read(in),
+                    PairLease.Times.read(in), in.flag(),
                     in.flag(),
                     in.flag(),
                     in.list(Incarnation::read));
@@ -228,16 +229,20 @@ public final class Recovery {
     /** Once is enough: no successor of the other member can count from then on unless this one hears of it. */
     private boolean holdsLease(ReplicatedLog log) {
         PairLease.Times own = PairLease.Times.of(group, log);
-        heldLease |= !group.isSuccessor()
+        heldLease |= !isSuccessor()
                 && standings.values().stream().anyMatch(standing -> PairLease.holds(own, standing.times()));
         return heldLease;
+    }
+
+    private boolean isSuccessor() {
+        return group.isSuccessor(group.self) && standings.values().stream().noneMatch(Standing::knowsAsker);
     }
 
     private @Nullable String predecessorsLease(ReplicatedLog log) {
         PairLease.Times own = PairLease.Times.of(group, log);
         for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
             Membership theirs = Membership.of(answer.getValue().tail().epoch());
-            if (group.isSuccessor()
+            if (isSuccessor()
                     && !theirs.equals(Membership.ALL)
                     && theirs.counts(group.self)
                     && theirs.counts(answer.getKey())

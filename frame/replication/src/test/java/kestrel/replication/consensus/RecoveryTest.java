@@ -201,6 +201,7 @@ class RecoveryTest {
                             PairLease.Times.of(member.group, member.log()),
                             false,
                             true,
+                            true,
                             member.group.incarnations())
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();

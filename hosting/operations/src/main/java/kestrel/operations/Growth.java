@@ -29,6 +29,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.operate.Dismiss;
 import kestrel.protocol.operate.Enrol;
 import kestrel.protocol.operate.MoveTwin;
+import kestrel.replication.consensus.PairLease;
 
 /** Adds, replaces and removes the processes of a running cluster, and moves twins between them. */
 public final class Growth {
@@ -200,7 +201,7 @@ public final class Growth {
         }
         FolderEdits.setMembers(site.folder, members);
         if (ThisMachine.hosts(process)) {
-            site.cluster.start(List.of(process.name()), site.timeout());
+            site.cluster.start(List.of(process.name()), awaited ? site.timeout().plus(PairLease.WAIT) : site.timeout());
         } else if (awaited) {
             // Funds can announce nothing until the operator has started it there.
             return process;

@@ -17,6 +17,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
+import kestrel.replication.consensus.PairLease;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 
@@ -24,9 +25,6 @@ import kestrel.simworld.World;
 final class MemberDrill {
     private static final Duration BLINK = Duration.ofMillis(20);
     private static final Duration WHILE = Duration.ofSeconds(2);
-
-    /** If another member is out, a successor waits until the old machine's last commit is too old to restart on. */
-    private static final Duration SUCCESSORS_WAIT = Duration.ofSeconds(33);
 
     private final World world;
     private final Cluster cluster;
@@ -69,7 +67,7 @@ final class MemberDrill {
         }
         Machine successor = replace(old, survivors);
         cutOff(List.of(old));
-        for (long left = SUCCESSORS_WAIT.dividedBy(BLINK); left > 0 && !cluster.isLive(); left--) {
+        for (long left = oneIsAway ? PairLease.WAIT.dividedBy(BLINK) : 0; left > 0 && !cluster.isLive(); left--) {
             world.runFor(BLINK);
         }
         await.accept("the successor to count", cluster::isLive);

@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.platform.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ailment.Ailment;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.platform.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,7 +100,9 @@ class StopLeaseTest {
             Files.writeString(
                     elsewhere.resolve("cluster.toml"),
                     Files.readString(dir.resolve("cluster.toml")).replace(spare.toString(), "0.0.0.0:" + spare.port()));
-            assertThat(Invocation.of("ready-to-stop", "--dir=" + elsewhere, "spare-0", "--timeout=0.2").code()).isNotZero();
+            assertThat(Invocation.of("ready-to-stop", "--dir=" + elsewhere, "spare-0", "--timeout=0.2")
+                            .code())
+                    .isNotZero();
         }
     }
 

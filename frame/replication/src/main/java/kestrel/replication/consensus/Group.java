@@ -1,7 +1,7 @@
 package kestrel.replication.consensus;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;

@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import java.time.Duration;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
@@ -11,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * While a member is out, each commit lets the other two restart without it for a short time. An old disk beside a replaced machine has
  * the same files as those two, so only time tells them apart: a successor waits until the lease has surely ended.
  */
-final class PairLease {
+public final class PairLease {
     private static final long LEASE_MICROS = 30_000_000;
 
     /** For sound clocks that differ, or run at different rates. */
     private static final long SLACK_MICROS = 1_500_000;
 
     private static final long WAIT_MICROS = LEASE_MICROS + 2 * SLACK_MICROS;
+
+    /** The longest that a successor waits. */
+    public static final Duration WAIT = Duration.ofNanos(WAIT_MICROS * 1000);
 
     /** What a commit's own delay may add to a skew before that is written again. It only shortens the lease. */
     private static final long DELAY_MICROS = 5_000_000;

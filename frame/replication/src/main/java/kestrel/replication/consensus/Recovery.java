@@ -29,8 +29,13 @@ public final class Recovery {
 
     /** A member's term and log, whether it has lost a log that it had, whether it leads, whether it has seen the asker's machine recovered, and which machines it takes for the members. */
     record Standing(
-            long term, Tail tail, PairLease.Times times, boolean refilling, boolean leads,
-            boolean knowsAsker, List<Incarnation> members) {
+            long term,
+            Tail tail,
+            PairLease.Times times,
+            boolean refilling,
+            boolean leads,
+            boolean knowsAsker,
+            List<Incarnation> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
             times.write(out).flag(refilling).flag(leads).flag(knowsAsker).list(members, Incarnation::write);
@@ -40,7 +45,8 @@ public final class Recovery {
             return new Standing(
                     in.varint(),
                     Tail.read(in),
-                    PairLease.Times.read(in), in.flag(),
+                    PairLease.Times.read(in),
+                    in.flag(),
                     in.flag(),
                     in.flag(),
                     in.list(Incarnation::read));

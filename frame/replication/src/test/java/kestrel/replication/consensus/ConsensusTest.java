@@ -309,12 +309,16 @@ class ConsensusTest {
         trio.host(other).kill();
         trio.runSeconds(5);
         Cursor committed = trio.commit();
-        trio.host(leader).cutPower();
-        trio.host(follower).cutPower();
-        trio.host(leader).disk().wipe();
-        trio.start(leader);
-        trio.start(follower);
-        assertLeaderHolds(committed);
+        for (boolean emptied : List.of(false, true)) {
+            trio.host(leader).cutPower();
+            trio.host(follower).cutPower();
+            if (emptied) {
+                trio.host(leader).disk().wipe();
+            }
+            trio.start(leader);
+            trio.start(follower);
+            assertLeaderHolds(committed);
+        }
 
         trio.start(other);
         trio.await(() -> trio.world.rarePaths().containsKey(RarePath.MEMBER_MARKED_IN));

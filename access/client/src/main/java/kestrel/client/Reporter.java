@@ -406,6 +406,7 @@ final class Reporter {
         answer(Event.DONE, slot.request, true, slot.tag).outcome = Outcome.APPLIED;
         report.quantity = slot.removed;
         report.firstResult = slot.removed == 0;
+        report.lastResult = true;
         listener.onReport(report);
     }
 

@@ -43,6 +43,16 @@ class SessionTest {
         assertThat(user.story()).containsExactly("1 accepted", "1 resting");
     }
 
+    @Test
+    void aMassCancelsOwnDoneIsItsLastResult() {
+        Rig.User user = rig.connect(Rig.optionsFor(0).accounts(Accounts.none()));
+
+        user.send(new Request().massCancel(1, 1, 0));
+
+        user.finish();
+        assertThat(user.of(Event.DONE)).singleElement().matches(done -> done.firstResult && done.lastResult);
+    }
+
     /** As when an order has tripped the breaker, and spends an entry on joining the auction. */
     @Test
     void aPieceWithNoEventDoesNotMarkAnotherRequestAsContinued() {

@@ -50,7 +50,7 @@ final class LastReports {
 
     private List<String> namesOf(Report report) {
         List<String> names = new ArrayList<>();
-        if (report.own && report.lastResult) {
+        if (report.own && report.lastResult && report.pairSeq != 0) {
             names.add("request " + report.account + " " + report.clientOrderId);
         }
         if (report.event == Event.FILL) {

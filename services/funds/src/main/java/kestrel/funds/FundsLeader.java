@@ -179,10 +179,12 @@ final class FundsLeader implements Leadership {
                 case AccountCall call -> accounts.submit(caller, envelope, throttles.of(envelope), call);
                 case Call.Operate call
                 when takeover.isPending() -> outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
-                case Call.Operate call ->
-                    limitedByVenue(caller, envelope, call.callId(), () -> operators.operate(caller, envelope, call));
+                case Call.Operate call -> operate(caller, envelope, call);
                 case Call.ReadVenue call ->
-                    limitedByVenue(caller, envelope, call.callId(), () -> operators.readVenue(caller, envelope, call));
+                    limited(caller, envelope, call.callId(), () -> {
+                        chargeForVenue(throttles.of(envelope));
+                        operators.readVenue(caller, envelope, call);
+                    });
                 case TapeCall call -> outbox.reply(caller, tapes.answer(caller, call));
                 case Call.Transfers chunk -> transfer(caller, envelope, chunk, () -> false);
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
@@ -347,16 +349,26 @@ final class FundsLeader implements Leadership {
         }
     }
 
+    private void operate(Caller caller, Envelope sender, Call.Operate call) {
+        Throttle throttle = throttles.of(sender);
+        if (sender.isRevoked()) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+        } else if (!throttle.admits(Throttle.Kind.CALL)) {
+            operators.onBeyondRate(sender, call);
+            outbox.fail(caller, call.callId(), Reason.RATE_LIMITED);
+        } else if (operators.operate(caller, sender, call)) {
+            chargeForVenue(throttle);
+        } else {
+            throttle.refund(Throttle.Kind.CALL);
+        }
+    }
+
     /** For a call that may write the whole venue, whose rows count as those of a read do. */
-    private void limitedByVenue(Caller caller, Envelope sender, long callId, Runnable call) {
-        limited(caller, sender, callId, () -> {
-            Venue venue = Objects.requireNonNull(state.venue());
-            int rows = venue.listing().pairs().size()
-                    + venue.keys().size()
-                    + venue.frozen().size();
-            throttles.of(sender).chargeRows(Throttle.Kind.CALL, rows);
-            call.run();
-        });
+    private void chargeForVenue(Throttle throttle) {
+        Venue venue = Objects.requireNonNull(state.venue());
+        throttle.chargeRows(
+                Throttle.Kind.CALL,
+                venue.listing().pairs().size() + venue.keys().size() + venue.frozen().size());
     }
 
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */

@@ -116,7 +116,7 @@ public final class RequestQueues {
         AccountQueue queue = queues.isEmpty() ? null : queues.get(request.account);
         if (queue == null) {
             decideOrQueue(from, request);
-        } else if (!request.cancels() && queue.isJammed()) {
+        } else if (!request.cancels() && !request.isRetry() && queue.isJammed()) {
             admission.deny(from, request, Reason.OVERLOADED);
         } else if (!queue.hold.isOn() || from.hold != null) {
             queue.route(from, request);

@@ -13,6 +13,8 @@ public final class Throttle {
         /** Every order may need a cancel, and some come too late. */
         CANCEL(2),
         CALL(1),
+        /** Of a request that was lost. It never acts, but its rejection is remembered, which takes room. */
+        RETRY(3),
         /** Gateways ask these for each new stream and each listing, which must not use up the key's own calls. */
         PAUSES(16);
 
@@ -27,6 +29,9 @@ public final class Throttle {
 
     /** Work on this many rows counts as one more request. */
     private static final int ROWS_PER_REQUEST = 64;
+
+    /** All that a stream can have had unanswered. */
+    private static final int SAVED_RETRIES = 1 << 16;
 
     private static final int TRICKLE_PER_SECOND = 20;
 
@@ -65,7 +70,7 @@ public final class Throttle {
 
     /** Counts the request if it is within the limit. */
     boolean admits(Request request) {
-        return perSecond == 0 || admits(request.cancels() ? Kind.CANCEL : Kind.ORDER);
+        return perSecond == 0 || admits(request.isRetry() ? Kind.RETRY : request.cancels() ? Kind.CANCEL : Kind.ORDER);
     }
 
     public boolean admits(Kind kind) {
@@ -73,9 +78,14 @@ public final class Throttle {
             return true;
         }
         earn();
-        boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple;
+        boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple + (kind == Kind.RETRY ? SAVED_RETRIES : 0);
         ahead[kind.ordinal()] += within ? 1 : 0;
         return within;
+    }
+
+    /** For what has just been admitted, and is put off for its client to send again. */
+    void refund(Kind kind) {
+        ahead[kind.ordinal()] = Math.max(0, ahead[kind.ordinal()] - 1);
     }
 
     /** Counts a request for room that is nearly gone, which has a low rate whatever the key's limits. */

@@ -80,6 +80,17 @@ class AllowanceTest extends Story {
     }
 
     @Test
+    void soIsARetryOfARequestThatWasLost() {
+        FakeClient limited = attached(new Allowance(2, 0), 1);
+        for (int i = 0; i < 60; i++) {
+            Request retry = buy(++lastId, BTC_USD, 1, 1).with(RequestOptions.NONE.withOnce());
+            retry.resent = true;
+            assertThat(send(limited, retry)).isEqualTo("not_received");
+        }
+        assertThat(accepted(limited, 3)).isEqualTo(2);
+    }
+
+    @Test
     void anOperatorsCallsCountToo() {
         Key desk = new Key("desk", "", Key.Access.OPERATE, ANN, BOB, new Allowance(2, 0), false);
         FakeClient limited = FakeClient.attached(venue, 0, desk, 1);

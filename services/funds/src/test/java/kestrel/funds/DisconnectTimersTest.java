@@ -147,6 +147,14 @@ class DisconnectTimersTest extends Story {
     }
 
     @Test
+    void aSessionWhoseStartWasOvertakenByACopyWithNoSessionIsNotToldThatItApplied() {
+        start(0, 200);
+
+        assertThat(client.ask(startTimer(ANN, 0, 200, client.session)))
+                .isInstanceOfSatisfying(TimerState.class, state -> assertThat(state.applied()).isFalse());
+    }
+
+    @Test
     void aSessionThatTheTimerCanNoLongerRememberIsFencedAtOnce() {
         client.ask(startTimer(ANN, 0, 5000, client.session));
         for (int i = 1; i <= CancelTimers.MAX_SESSIONS; i++) {

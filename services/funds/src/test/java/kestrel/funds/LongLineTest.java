@@ -1,5 +1,7 @@
 package kestrel.funds;
 
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Request;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,6 +73,30 @@ class LongLineTest extends Story {
                 .as("cancels")
                 .map(other::answer)
                 .containsOnly("locked 0");
+    }
+
+    @Test
+    void aRetryJoinsEvenSuchALine() {
+        FakeClient other = FakeClient.attached(venue, 0, FakeVenue.OPERATOR, 78);
+        for (int bid = 0; bid < 100; bid++) {
+            client.send(buy(++lastId, BTC_USD, 1000, 1));
+            client.send(cancel(lastId + 1, BTC_USD, lastId++));
+        }
+        other.send(buy(++lastId, BTC_USD, 1000, 1));
+        for (int round = 0; round < 30; round++) {
+            venue.advanceMillis(100);
+            venue.turn(0);
+            feedBack();
+        }
+        Request lost = buy(++lastId, BTC_USD, 1000, 1).with(RequestOptions.NONE.withOnce());
+        lost.resent = true;
+
+        long order = other.send(buy(++lastId, BTC_USD, 1000, 1));
+        long retry = other.send(lost);
+        venue.run();
+
+        assertThat(other.answer(order)).isEqualTo("overloaded");
+        assertThat(other.answer(retry)).isEqualTo("not_received");
     }
 
     private void feedBack() {

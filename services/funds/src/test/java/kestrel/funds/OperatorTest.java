@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.Allowance;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.ETH;
 import static kestrel.funds.FakeVenue.ETH_USD;
@@ -210,6 +211,53 @@ class OperatorTest extends Story {
         assertThat(operate(CLIENT_TRAFFIC, new SetFrozen(ANN, true))).isEmpty();
         passMillis(50);
         assertThat(operate(wide, new SetFrozen(99, true))).isEmpty();
+    }
+
+    @Test
+    void aPacedFreezeDoesNotLandAfterALaterUnfreeze() {
+        FakeClient firm = firmAtItsPace(0);
+        Call freeze = new Call.Operate(1, -1, new SetFrozen(ANN, true));
+        Call unfreeze = new Call.Operate(1, -2, new SetFrozen(ANN, false));
+        assertThat(firm.ask(freeze)).isEqualTo(new Reply.Failed(1, Reason.RESULTS_PENDING));
+        firm.ask(unfreeze);
+        passMillis(50);
+
+        for (Call retried : List.of(freeze, unfreeze)) {
+            assertThat(((Reply.Decided) firm.ask(retried)).whyDeclined()).isEmpty();
+        }
+        assertThat(answers(buy(1, BTC_USD, 1, 1))).containsExactly("locked 1");
+    }
+
+    @Test
+    void butOneThatWasGivenUpHoldsNothingUpForLong() {
+        FakeClient firm = firmAtItsPace(0);
+        firm.ask(new Call.Operate(1, -1, new SetFrozen(ANN, true)));
+        passMillis(3000);
+
+        assertThat(operate(new SetFrozen(ANN, false))).isEmpty();
+    }
+
+    @Test
+    void anUnfreezeThatWasBeyondTheRateDoesNotUndoALaterFreeze() {
+        FakeClient firm = firmAtItsPace(2);
+        Call unfreeze = new Call.Operate(1, -1, new SetFrozen(ANN, false));
+        assertThat(firm.ask(unfreeze)).isEqualTo(new Reply.Failed(1, Reason.RATE_LIMITED));
+        passMillis(2000);
+        firm.ask(new Call.Operate(1, -2, new SetFrozen(ANN, true)));
+        passMillis(2000);
+
+        assertThat(((Reply.Decided) firm.ask(unfreeze)).whyDeclined()).contains("a later freeze");
+        assertThat(answers(buy(1, BTC_USD, 1, 1))).containsExactly("account_frozen");
+    }
+
+    @Test
+    void theRetriesOfAPacedActionUseNoneOfTheKeysRate() {
+        FakeClient firm = firmAtItsPace(200);
+        for (int retry = 0; retry < 500; retry++) {
+            firm.ask(new Call.Operate(1, -1, new SetFrozen(ANN, true)));
+        }
+
+        assertThat(firm.ask(new Call.ReadBalances(1, ANN))).isInstanceOf(Reply.Balances.class);
     }
 
     @Test
@@ -521,6 +569,17 @@ class OperatorTest extends Story {
                 postOnly,
                 replace(id + 2, BTC_USD, target, 11, 1),
                 cancel(id + 3, BTC_USD, target));
+    }
+
+    /** It has just frozen as many accounts as its pace and its rate allow. */
+    private FakeClient firmAtItsPace(int requestsPerSecond) {
+        Key wide = new Key(
+                "wide", Key.hash("secret"), Key.Access.RISK, 1, Long.MAX_VALUE, new Allowance(requestsPerSecond, 0), false);
+        operate(new IssueKey(wide));
+        for (int account = 100; account < 150; account++) {
+            ask(wide, new SetFrozen(account, true));
+        }
+        return new FakeClient(venue, 0, wide, 1);
     }
 
     /** Returns why it was declined, or nothing. */

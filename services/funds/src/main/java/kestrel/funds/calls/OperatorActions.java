@@ -1,12 +1,9 @@
 package kestrel.funds.calls;
 
-import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.funds.Caller;
@@ -45,15 +42,10 @@ public final class OperatorActions {
     /** The venue travels whole, in one message. */
     private static final int MAX_VENUE_BYTES = Envelope.MAX_MESSAGE_BYTES * 3 / 4;
 
-    /** Of each key. */
-    private static final int MAX_WAITING_UNFREEZES = 1024;
-
     /** Freezes take room in the venue, which one firm must not use up. */
     private static final int MAX_FREEZES_OF_A_FIRM = 1024;
 
-    private record Unfreeze(long keyTag, long operationId, long account) {}
-
-    private final Map<Long, SequencedSet<Unfreeze>> waitingUnfreezesByKey = new TreeMap<>();
+    private final FreezeOrder freezeOrder;
     private final FirmPace pace;
     private final FundsState state;
     private final LeaderContext context;
@@ -75,6 +67,7 @@ public final class OperatorActions {
             Waiters clock,
             Consumer<Venue> configure) {
         pace = new FirmPace(clock);
+        freezeOrder = new FreezeOrder(clock, this::decline);
         this.prompts = prompts;
         this.reversals = reversals;
         this.state = state;
@@ -86,17 +79,22 @@ public final class OperatorActions {
         frozenSince = venue == null ? 0 : venue.version();
     }
 
-    public void operate(Caller caller, Envelope sender, Call.Operate call) {
+    /** It has its place among its account's freezes all the same, since its client will try it again. */
+    public void onBeyondRate(Envelope sender, Call.Operate call) {
+        if (call.operation() instanceof SetFrozen set
+                && keyThatMay(sender, set) != null
+                && state.decisions.find(sender.keyTag(), call.operationId()) == Decisions.UNDECIDED) {
+            freezeOrder.noteIfRoom(asked(sender, call, set));
+        }
+    }
+
+    /** Returns false if the action is put off. */
+    public boolean operate(Caller caller, Envelope sender, Call.Operate call) {
         Venue venue = Objects.requireNonNull(state.venue());
-        // The gateway may not have heard of a revocation yet.
-        Key key = venue.key(sender.keyId());
-        if (state.partition != 0
-                || key == null
-                || key.revoked()
-                || !key.access().includes(Key.Access.RISK)
-                || !call.operation().isAllowed(key)) {
+        Key key = keyThatMay(sender, call.operation());
+        if (key == null) {
             outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
-            return;
+            return true;
         }
         long version = state.decisions.find(sender.keyTag(), call.operationId());
         String why = version == Reply.Decided.DECLINED
@@ -110,6 +108,7 @@ public final class OperatorActions {
                 version = switch (call.operation()) {
                     case ReverseTrade reversal -> reversals.reverse(key.id(), call.operationId(), reversal);
                     case WithReference both -> carryOutSteps(key, both, venue);
+                    case SetFrozen set when freezeOrder.mustWait(asked(sender, call, set)) -> Decisions.UNDECIDED;
                     case SetFrozen set when !key.isVenues() -> carryOutForFirm(key, set, venue);
                     default -> carryOut(key, call.operation(), venue);
                 };
@@ -117,17 +116,18 @@ public final class OperatorActions {
                 version = Reply.Decided.DECLINED;
                 why = String.valueOf(declined.getMessage());
             }
-            if (call.operation() instanceof SetFrozen set) {
-                keepOrder(sender.keyTag(), call.operationId(), set, version);
-            }
             if (version == Decisions.UNDECIDED) {
+                if (call.operation() instanceof SetFrozen set) {
+                    freezeOrder.onPutOff(asked(sender, call, set));
+                }
                 outbox.fail(caller, call.callId(), Reason.RESULTS_PENDING);
-                return;
+                return false;
             }
             recorder.decide(sender.keyTag(), call.operationId(), version);
-        } else if (call.operation() instanceof SetFrozen set) {
-            // While a freeze's command has not returned, the same command is its rerun, and has its id.
-            keepOrder(sender.keyTag(), call.operationId(), set, version);
+        }
+        if (call.operation() instanceof SetFrozen set) {
+            // Also for a copy: while a freeze's command has not returned, the same command is its rerun, and has its id.
+            freezeOrder.onDecided(asked(sender, call, set), version != Reply.Decided.DECLINED);
         }
         Reply decided = new Reply.Decided(call.callId(), version, why);
         if (mustOutlastSite(call.operation().kind())) {
@@ -135,6 +135,18 @@ public final class OperatorActions {
         } else {
             outbox.reply(caller, decided);
         }
+        return true;
+    }
+
+    private @Nullable Key keyThatMay(Envelope sender, Operation operation) {
+        // The gateway may not have heard of a revocation yet.
+        Key key = Objects.requireNonNull(state.venue()).key(sender.keyId());
+        boolean may = state.partition == 0
+                && key != null
+                && !key.revoked()
+                && key.access().includes(Key.Access.RISK)
+                && operation.isAllowed(key);
+        return may ? key : null;
     }
 
     private static boolean mustOutlastSite(Operation.Kind kind) {
@@ -278,33 +290,13 @@ public final class OperatorActions {
                 "this key has " + MAX_FREEZES_OF_A_FIRM + " accounts frozen, which is the most; ask the venue");
     }
 
-    /** An unfreeze that waits is tried again and again, and must not undo a freeze that came after it. */
-    private void keepOrder(long keyTag, long operationId, SetFrozen set, long version) {
-        Unfreeze asked = new Unfreeze(keyTag, operationId, set.account());
-        SequencedSet<Unfreeze> waitingUnfreezes = unfreezesOf(keyTag);
-        waitingUnfreezes.remove(asked);
-        if (version == Decisions.UNDECIDED && !set.frozen()) {
-            waitingUnfreezes.add(asked);
-            if (waitingUnfreezes.size() > MAX_WAITING_UNFREEZES) {
-                decline(waitingUnfreezes.getFirst());
-            }
-        } else if (set.frozen() && version != Reply.Decided.DECLINED) {
-            waitingUnfreezesByKey.values().stream()
-                    .flatMap(SequencedSet::stream)
-                    .filter(each -> each.account == set.account())
-                    .toList()
-                    .forEach(this::decline);
-        }
+    private static FreezeOrder.Asked asked(Envelope sender, Call.Operate call, SetFrozen set) {
+        return new FreezeOrder.Asked(sender.keyTag(), call.operationId(), set.account(), set.frozen());
     }
 
-    private SequencedSet<Unfreeze> unfreezesOf(long keyTag) {
-        return waitingUnfreezesByKey.computeIfAbsent(keyTag, _ -> new LinkedHashSet<>());
-    }
-
-    private void decline(Unfreeze waiting) {
-        unfreezesOf(waiting.keyTag).remove(waiting);
-        if (state.decisions.find(waiting.keyTag, waiting.operationId) == Decisions.UNDECIDED) {
-            recorder.decide(waiting.keyTag, waiting.operationId, Reply.Decided.DECLINED);
+    private void decline(FreezeOrder.Asked waiting) {
+        if (state.decisions.find(waiting.keyTag(), waiting.operationId()) == Decisions.UNDECIDED) {
+            recorder.decide(waiting.keyTag(), waiting.operationId(), Reply.Decided.DECLINED);
         }
     }
 

@@ -88,6 +88,9 @@ interface Backend extends Agent {
 
     long unsentBytes(int partition);
 
+    /** Drops what is unsent. Clients send it again once the partition has a leader. */
+    void hangUpOnLeader(int partition);
+
     /**
      * Says, by a bit for each, which partitions' accounts have subscribers. From each stream's next entry on, events of
      * other accounts may be left out.

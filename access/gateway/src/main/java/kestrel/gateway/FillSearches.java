@@ -1,5 +1,9 @@
 package kestrel.gateway;
 
+import java.util.Objects;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,23 +23,36 @@ final class FillSearches {
     private static final int MAX_RUNNING = 8;
 
     private static final int MAX_FOR_ONE_KEY = 2;
+    private static final int MAX_WAITING = 1 << 14;
     private static final long PATIENCE_NANOS = 5_000_000_000L;
 
-    private final class Running {
+    private final class Asked {
         final String keyId;
         final AccountCall call;
         final Consumer<Reply> answer;
-        final long deadlineNanos = nowNanos + PATIENCE_NANOS;
+        final long throughStamp;
+        /** For its start, and then for its end. */
+        long deadlineNanos = nowNanos + PATIENCE_NANOS;
 
-        Running(String keyId, AccountCall call, Consumer<Reply> answer) {
+        Asked(String keyId, AccountReply.FillsAllowed allowed, Consumer<Reply> answer) {
             this.keyId = keyId;
-            this.call = call;
             this.answer = answer;
+            call = allowed.call();
+            throughStamp = allowed.throughStamp();
+        }
+
+        void fail() {
+            answer.accept(new Reply.Failed(call.callId(), Reason.RESULTS_PENDING));
         }
     }
 
     private final Backend backend;
-    private final List<Running> running = new ArrayList<>();
+    private final List<Asked> running = new ArrayList<>();
+    /** By key, in the order of their turns. A call that was refused would be sent again, and charged for each time. */
+    private final Map<String, ArrayDeque<Asked>> waiting = new LinkedHashMap<>();
+
+    private int waitingCount;
+    private boolean isGivingTurns;
     private int failures;
     private long nowNanos;
 
@@ -44,22 +61,68 @@ final class FillSearches {
     }
 
     void start(String keyId, AccountReply.FillsAllowed allowed, Consumer<Reply> answer) {
-        AccountCall call = allowed.call();
-        if (running.size() >= MAX_RUNNING
-                || running.stream().filter(other -> other.keyId.equals(keyId)).count() >= MAX_FOR_ONE_KEY) {
-            answer.accept(new Reply.Failed(call.callId(), Reason.OVERLOADED));
+        ArrayDeque<Asked> line = waiting.get(keyId);
+        // A key may hold no more than is left for the others.
+        if ((line == null ? 0 : line.size()) >= MAX_WAITING - waitingCount) {
+            answer.accept(new Reply.Failed(allowed.call().callId(), Reason.OVERLOADED));
             return;
         }
-        Running search = new Running(keyId, call, answer);
-        running.add(search);
-        if (call instanceof AccountCall.ReadClosedOrders read) {
-            new ClosedOrderMerge(backend, read, allowed.throughStamp(), reply -> end(search, reply)).start();
-        } else {
-            searchLedger(search, (AccountCall.ReadFills) call, allowed.throughStamp());
+        waiting.computeIfAbsent(keyId, _ -> new ArrayDeque<>()).add(new Asked(keyId, allowed, answer));
+        waitingCount++;
+        giveTurns();
+    }
+
+    private void giveTurns() {
+        // A search that fails at once ends inside this loop.
+        if (isGivingTurns) {
+            return;
+        }
+        isGivingTurns = true;
+        try {
+            for (Asked next = takeNext(); next != null; next = takeNext()) {
+                run(next);
+            }
+        } finally {
+            isGivingTurns = false;
         }
     }
 
-    private void searchLedger(Running search, AccountCall.ReadFills call, long throughStamp) {
+    private @Nullable Asked takeNext() {
+        return running.size() >= MAX_RUNNING
+                ? null
+                : waiting.keySet().stream()
+                        .filter(keyId -> running.stream().filter(other -> other.keyId.equals(keyId)).count() < MAX_FOR_ONE_KEY)
+                        .findFirst()
+                        .map(this::take)
+                        .orElse(null);
+    }
+
+    /** The key then goes behind the others. */
+    private Asked take(String keyId) {
+        ArrayDeque<Asked> line = Objects.requireNonNull(waiting.remove(keyId));
+        Asked first = line.remove();
+        waitingCount--;
+        if (!line.isEmpty()) {
+            waiting.put(keyId, line);
+        }
+        return first;
+    }
+
+    private void run(Asked search) {
+        if (nowNanos > search.deadlineNanos) {
+            search.fail();
+            return;
+        }
+        running.add(search);
+        search.deadlineNanos = nowNanos + PATIENCE_NANOS;
+        if (search.call instanceof AccountCall.ReadClosedOrders read) {
+            new ClosedOrderMerge(backend, read, search.throughStamp, reply -> end(search, reply)).start();
+        } else {
+            searchLedger(search, (AccountCall.ReadFills) search.call, search.throughStamp);
+        }
+    }
+
+    private void searchLedger(Asked search, AccountCall.ReadFills call, long throughStamp) {
         // One more than was asked for tells whether there are more.
         backend.searchLedger(
                 Search.latest(
@@ -79,11 +142,15 @@ final class FillSearches {
         }
     }
 
-    private void end(Running search, @Nullable Reply reply) {
+    private void end(Asked search, @Nullable Reply reply) {
         if (running.remove(search)) {
-            failures += reply == null ? 1 : 0;
-            search.answer.accept(
-                    reply == null ? new Reply.Failed(search.call.callId(), Reason.RESULTS_PENDING) : reply);
+            if (reply == null) {
+                failures++;
+                search.fail();
+            } else {
+                search.answer.accept(reply);
+            }
+            giveTurns();
         }
     }
 

@@ -38,9 +38,14 @@ final class Forwarder implements Backend.Listener {
         /** The partitions at which it may have reads waiting. */
         private final BitSet called = new BitSet(0);
 
+        /** The partitions whose holds of its key apply to it: those that it has sent requests, or anything during a hold. Until then, all. */
+        private final BitSet burdened = new BitSet(0);
+
+        /** The partitions whose links have no room for it. */
+        private final BitSet pausedBy = new BitSet(0);
+
         private byte[] envelope = {};
         private long envelopeVersion = -1;
-        private boolean isPaused;
         private boolean isHeld;
         private boolean hasTimers;
 
@@ -67,6 +72,11 @@ final class Forwarder implements Backend.Listener {
             if (unsent > limitBytes) {
                 return false;
             }
+            // Every client attaches to every partition, and must not wait for one that it has no other use for.
+            boolean burdens = partitions == 1 || !Call.Attach.isNext(message);
+            if (requests > 0 || (burdens && holds.containsKey(holdOf(keyTag, partition)))) {
+                burdened.set(partition);
+            }
             if (requests == 0) {
                 called.set(partition);
                 hasTimers |= AccountCall.Timer.isNext(message);
@@ -79,20 +89,30 @@ final class Forwarder implements Backend.Listener {
             }
             backend.send(
                     partition, out.clear().raw(envelope, 0, envelope.length).raw(message));
-            if (unsent > pauseBytes && !isPaused) {
-                isPaused = true;
+            if (unsent > pauseBytes && partitions > 1 && !backend.reachesFunds(partition)) {
+                // A pause would last until the link timed out, and stop the caller's other accounts too.
+                backend.hangUpOnLeader(partition);
+            } else if (unsent > pauseBytes && burdens && !pausedBy.get(partition)) {
+                pausedBy.set(partition);
+                full.set(partition);
                 paused.add(this);
                 applyPressure();
             }
-            if (!holds.isEmpty()) {
+            if (burdens && !holds.isEmpty()) {
                 followHolds();
             }
             return true;
         }
 
         private void followHolds() {
-            if (isHeld != (holds.containsKey(keyTag) || holds.containsKey(id))) {
-                isHeld = !isHeld;
+            boolean held = false;
+            for (int partition = 0; partition < partitions && !held; partition++) {
+                held = holds.containsKey(holdOf(id, partition))
+                        || ((burdened.isEmpty() || burdened.get(partition))
+                                && holds.containsKey(holdOf(keyTag, partition)));
+            }
+            if (isHeld != held) {
+                isHeld = held;
                 applyPressure();
             }
         }
@@ -105,8 +125,9 @@ final class Forwarder implements Backend.Listener {
         }
 
         private void applyPressure() {
-            var _ = (hasTimers && (isHeld || isPaused)) ? unread.add(this) : unread.remove(this);
-            caller.onBackPressure(isHeld || isPaused);
+            boolean waits = isHeld || !pausedBy.isEmpty();
+            var _ = (hasTimers && waits) ? unread.add(this) : unread.remove(this);
+            caller.onBackPressure(waits);
         }
 
         private void tellCalled(Call call) {
@@ -138,9 +159,11 @@ final class Forwarder implements Backend.Listener {
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
     private final Set<Route> paused = new LinkedHashSet<>();
+    /** The partitions that any of those may wait for. */
+    private final BitSet full = new BitSet();
     /** Those with timers that are paused or held. */
     private final Set<Route> unread = new LinkedHashSet<>();
-    /** Until when each key or connection that funds has asked to hold is not read. */
+    /** Until when each key or connection that a partition has asked to hold is not read, by {@link #holdOf}. */
     private final Long2LongHashMap holds = new Long2LongHashMap(Long.MIN_VALUE);
 
     private final LongHashSet newHolds = new LongHashSet();
@@ -210,18 +233,25 @@ final class Forwarder implements Backend.Listener {
         if (paused.isEmpty()) {
             return false;
         }
-        for (int partition = 0; partition < partitions; partition++) {
-            if (backend.unsentBytes(partition) > pauseBytes / 2) {
-                return true;
-            }
+        int before = full.cardinality();
+        for (int partition = full.nextSetBit(0); partition >= 0; partition = full.nextSetBit(partition + 1)) {
+            full.set(partition, backend.unsentBytes(partition) > pauseBytes / 2);
         }
-        List<Route> resumed = List.copyOf(paused);
-        paused.clear();
-        for (Route route : resumed) {
-            route.isPaused = false;
+        if (full.cardinality() == before) {
+            return true;
+        }
+        for (Route route :
+                paused.stream().filter(each -> !each.pausedBy.intersects(full)).toList()) {
+            paused.remove(route);
+            route.pausedBy.clear();
             route.applyPressure();
         }
-        return false;
+        return !paused.isEmpty();
+    }
+
+    /** A key's tag is a hash and a connection's number is small, so the top byte is free to tell the partitions apart. */
+    private static long holdOf(long keyTagOrConnection, int partition) {
+        return keyTagOrConnection ^ ((long) partition << 56);
     }
 
     @Override
@@ -229,7 +259,7 @@ final class Forwarder implements Backend.Listener {
         long connection = message.varint();
         Route route = routes.get(connection);
         if (connection == KeyHold.NO_CONNECTION) {
-            newHolds.add(KeyHold.readKeyTag(message));
+            newHolds.add(holdOf(KeyHold.readKeyTag(message), partition));
         } else if (route != null && AccountReply.FillsAllowed.isNext(message)) {
             fills.start(route.keyId, (AccountReply.FillsAllowed) Reply.read(message), reply -> {
                 Encoder answer = new Encoder();

@@ -166,6 +166,11 @@ final class MeshBackend implements Backend {
     }
 
     @Override
+    public void hangUpOnLeader(int partition) {
+        mesh.hangUpOn(Objects.requireNonNull(leaders.leader(partition)).peer());
+    }
+
+    @Override
     public void wantPartitions(long partitions) {
         wantedPartitions = partitions;
         streams.stream().filter(stream -> stream.isShard).forEach(Stream::narrow);

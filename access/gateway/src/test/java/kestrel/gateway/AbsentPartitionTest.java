@@ -4,6 +4,7 @@ import static kestrel.gateway.Rig.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import kestrel.client.ClientOptions;
 import kestrel.protocol.client.Accounts;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,39 @@ class AbsentPartitionTest {
         Rig.User user = rig.new User(named(0).needsOnly(Accounts.range(2, 3)));
         rig.run(3000);
         assertThat(user.client.isReady()).isFalse();
+    }
+
+    @Test
+    void aFloodedPartitionHoldsOnlyTheKeysConnectionsThatUseIt() {
+        bringBack();
+        Rig.User even = trading(2);
+        Rig.User odd = trading(3);
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.backends[0].holders = List.of(1);
+
+        assertThat(acceptedOfTwoMore(even, 2)).isEqualTo(2);
+        assertThat(acceptedOfTwoMore(odd, 3)).isZero();
+    }
+
+    @Test
+    void aFullLinkPausesNobodyForAttachingAgain() {
+        bringBack();
+        Rig.User even = trading(2);
+        rig.backends[0].fullPartition = 1;
+        rig.backends[0].changeLeader();
+
+        assertThat(acceptedOfTwoMore(even, 2)).isEqualTo(2);
+    }
+
+    @Test
+    void aFullLinkToASilentLeaderPausesNobody() {
+        bringBack();
+        Rig.User both = trading(2);
+        rig.backends[0].absentPartition = 1;
+        rig.backends[0].fullPartition = 1;
+        both.send(buy(3, 1, 0));
+
+        assertThat(acceptedOfTwoMore(both, 2)).isEqualTo(2);
     }
 
     @Test
@@ -60,6 +94,23 @@ class AbsentPartitionTest {
 
         assertThat(early.failure()).isEqualTo("session_taken");
         assertThat(early.story()).doesNotContain("1 accepted");
+    }
+
+    private Rig.User trading(long account) {
+        Rig.User user = rig.connect(Rig.optionsFor(0));
+        user.send(buy(account, 1, 0));
+        rig.run(50);
+        return user;
+    }
+
+    private int acceptedOfTwoMore(Rig.User user, long account) {
+        int before = rig.venue.accepted.size();
+        for (long id = 2; id <= 3; id++) {
+            rig.run(50);
+            user.send(buy(account, id, 0));
+        }
+        rig.run(50);
+        return rig.venue.accepted.size() - before;
     }
 
     private void bringBack() {

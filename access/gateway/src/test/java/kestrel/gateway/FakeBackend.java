@@ -1,5 +1,9 @@
 package kestrel.gateway;
 
+import kestrel.history.Search;
+import kestrel.history.Page;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -37,8 +41,11 @@ final class FakeBackend implements Backend {
     /** As when the shards' copies answer, but are not live yet. */
     boolean stampsUnknown;
 
+    final List<Consumer<@Nullable Page>> heldSearches = new ArrayList<>();
+    boolean holdsSearches;
     boolean reportsHeld;
     long unsentBytes;
+    int fullPartition = -1;
     /** How long requests wait in funds. Calls pass them. */
     long queueNanos;
 
@@ -47,6 +54,8 @@ final class FakeBackend implements Backend {
 
     @Nullable
     Key heldKey;
+
+    List<Integer> holders = List.of(0, 1);
 
     int partitionsWithLeaders = FakeVenue.PARTITIONS;
 
@@ -134,7 +143,21 @@ final class FakeBackend implements Backend {
 
     @Override
     public long unsentBytes(int partition) {
-        return unsentBytes;
+        return partition == fullPartition ? Forwarder.PAUSE_BYTES + 1 : unsentBytes;
+    }
+
+    @Override
+    public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
+        if (holdsSearches) {
+            heldSearches.add(page);
+        } else {
+            page.accept(null);
+        }
+    }
+
+    @Override
+    public void hangUpOnLeader(int partition) {
+        fullPartition = -1;
     }
 
     @Override
@@ -157,7 +180,9 @@ final class FakeBackend implements Backend {
         if (listener != null && heldKey != null) {
             Encoder hold = new Encoder();
             KeyHold.write(Envelope.keyTagOf(heldKey), hold);
-            listener.onReply(0, new Decoder().wrap(hold));
+            for (int partition : holders) {
+                listener.onReply(partition, new Decoder().wrap(hold));
+            }
         }
         for (int partition = 0; listener != null && leaderChanged && partition < partitionsWithLeaders; partition++) {
             listener.onLeader(partition);

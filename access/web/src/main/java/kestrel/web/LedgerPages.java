@@ -15,10 +15,18 @@ import kestrel.protocol.Reason;
 
 /** Searches the ledger, however old. These do not pass through funds, so the key's rights are checked here. Safe from any thread. */
 final class LedgerPages {
+    /** Each has places of its own, so that searches which wait for a dead shard keep out none that needs no shard. */
+    private enum Kind {
+        SETTLED,
+        CURRENT,
+        ORDERS
+    }
+
+    private record Running(Kind kind, String keyId) {}
+
     private final ClusterSpec cluster;
     private final LedgerSource ledger;
-    /** The key of each search that is running. */
-    private final List<String> running = new ArrayList<>();
+    private final List<Running> running = new ArrayList<>();
 
     LedgerPages(ClusterSpec cluster, LedgerSource ledger) {
         this.ledger = ledger;
@@ -32,7 +40,7 @@ final class LedgerPages {
         }
         Bookmark from = bookmark(fields, Field.PAGE, markets);
         Search search = from.resume(Search.of(Search.Topic.ACCOUNT, account, 0));
-        return search(key, () -> ledger.currentPage(search))
+        return search(Kind.CURRENT, key, () -> ledger.currentPage(search))
                 .thenApply(page -> Calls.fills(
                         account,
                         page.fillsOf(account),
@@ -46,7 +54,7 @@ final class LedgerPages {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(
-                        key,
+                        Kind.CURRENT, key,
                         () -> ledger.settledPage(search)
                                 .flatMap(page ->
                                         page.next() == Page.END ? ledger.currentPage(search) : Optional.of(page)))
@@ -56,7 +64,7 @@ final class LedgerPages {
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
-        return search(key, () -> ledger.settledPage(PostTrade.search(key, from)))
+        return search(Kind.SETTLED, key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page -> new PostTrade(
                         key, page, from.after(page), cluster.secret().get().signing()));
     }
@@ -67,7 +75,7 @@ final class LedgerPages {
         String secret = cluster.secret().get().signing() + ":orders";
         Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
         return search(
-                key, () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
+                Kind.ORDERS, key, () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
     }
 
     Bookmark bookmark(Fields fields, Field field, Markets markets) {
@@ -78,8 +86,9 @@ final class LedgerPages {
                 cluster.secret().get().signing());
     }
 
-    private <T> CompletableFuture<T> search(Key key, Supplier<Optional<T>> search) {
-        if (!start(key)) {
+    private <T> CompletableFuture<T> search(Kind kind, Key key, Supplier<Optional<T>> search) {
+        Running place = new Running(kind, key.id());
+        if (!start(place)) {
             return CompletableFuture.failedFuture(
                     HttpError.of(Reason.OVERLOADED, "too many searches of the ledger are running"));
         }
@@ -90,20 +99,20 @@ final class LedgerPages {
                                 .orElseThrow(() ->
                                         new HttpError(503, "ledger_unavailable", "the ledger cannot be searched now"));
                     } finally {
-                        end(key);
+                        end(place);
                     }
                 },
                 Thread::startVirtualThread);
     }
 
     /** One key can take only half of the places. */
-    private synchronized boolean start(Key key) {
-        return running.size() < Limits.LEDGER_SEARCHES
-                && Collections.frequency(running, key.id()) < Limits.LEDGER_SEARCHES / 2
-                && running.add(key.id());
+    private synchronized boolean start(Running place) {
+        return running.stream().filter(other -> other.kind == place.kind).count() < Limits.LEDGER_SEARCHES
+                && Collections.frequency(running, place) < Limits.LEDGER_SEARCHES / 2
+                && running.add(place);
     }
 
-    private synchronized void end(Key key) {
-        running.remove(key.id());
+    private synchronized void end(Running place) {
+        running.remove(place);
     }
 }

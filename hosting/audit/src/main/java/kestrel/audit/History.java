@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class History implements AutoCloseable {
     private static final long RETRY_NANOS = 2_000_000;
+
+    /** So that the feed of orders fails before its caller gives up. */
+    private static final Duration FEED_PATIENCE = Duration.ofSeconds(5);
 
     /** What a twin said: a page, or why it has none. */
     private record Said(@Nullable Page page, String problem, long watermark) {
@@ -77,7 +81,7 @@ public final class History implements AutoCloseable {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
         int ledger = wiring.venue().placement().settlementIndex();
-        return standby.forAllOf(page(wiring.service(ledger), wiring.twins(ledger), 0, search), wiring.venue());
+        return standby.forAllOf(page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());
     }
 
     @Override
@@ -86,9 +90,9 @@ public final class History implements AutoCloseable {
     }
 
     /** It waits for as long as the log keeps moving. */
-    private Page page(String service, List<String> copies, long throughStamp, Search search) {
+    private Page page(String service, List<String> copies, long throughStamp, Search search, Duration limit) {
         Encoder question = Historian.question(service, throughStamp, search);
-        Patience patience = new Patience(Patience.RECOVERY);
+        Patience patience = new Patience(limit);
         for (long watermark = 0; ; LockSupport.parkNanos(RETRY_NANOS)) {
             if (throughStamp > 0) {
                 loop.post(() -> inspector.demand(throughStamp));
@@ -167,7 +171,7 @@ public final class History implements AutoCloseable {
                     shard,
                     CompletableFuture.supplyAsync(
                             () -> page(
-                                    wiring.service(shard), wiring.twins(shard).reversed(), search),
+                                    wiring.service(shard), wiring.twins(shard).reversed(), search, FEED_PATIENCE),
                             Thread::startVirtualThread)));
             Map<Integer, Page> pages = new TreeMap<>();
             asked.forEach((shard, page) -> pages.put(shard, Futures.join(page)));
@@ -222,7 +226,11 @@ public final class History implements AutoCloseable {
         }
 
         private Page page(String service, List<String> copies, Search search) {
-            return History.this.page(service, copies, stamp, search.before(stamp + 1));
+            return page(service, copies, search, Patience.RECOVERY);
+        }
+
+        private Page page(String service, List<String> copies, Search search, Duration limit) {
+            return History.this.page(service, copies, stamp, search.before(stamp + 1), limit);
         }
     }
 }

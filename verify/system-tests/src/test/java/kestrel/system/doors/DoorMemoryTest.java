@@ -1,5 +1,9 @@
 package kestrel.system.doors;
 
+import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.util.Map;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +59,7 @@ class DoorMemoryTest {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<AutoCloseable> opened = new ArrayList<>();
     private final CompletableFuture<Boolean> slowWorkStarted = new CompletableFuture<>();
+    private final StuckLedger ledger = new StuckLedger();
     private Address address = new Address("127.0.0.1", 1);
     private int lastOrder;
     private volatile Consumer<Consumer<Boolean>> confirmVenue = answer -> answer.accept(true);
@@ -223,6 +228,20 @@ class DoorMemoryTest {
     }
 
     @Test
+    void searchesThatWaitForAShardLeaveThePostTradeFeedItsPlaces() throws IOException, InterruptedException {
+        openDoor(1024 * MIB);
+        WebClient.Socket stream = web(reader).stream("accounts=none");
+        try {
+            stream.send(Collections.nCopies(4, "{'op':'order_feed'},{'op':'history','account':" + account + "}").toString());
+            ledger.started.acquire(4);
+
+            web(reader).open("/v1/post-trade").next("records");
+        } finally {
+            ledger.over.complete(true);
+        }
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\nHost: h\r\n" + key + "\r\n")) {
@@ -296,7 +315,7 @@ class DoorMemoryTest {
                                     return new CompletableFuture<Boolean>();
                                 },
                                 _ -> {})));
-        doors.listen("http", address, 1, () -> new WebDoor(doors, new NoLedger(), routes));
+        doors.listen("http", address, 1, () -> new WebDoor(doors, ledger, routes));
         // Funds tells no client the keys' hashes.
         Venue told = venue.operator().venue();
         List<Key> keys = Stream.of(reader, venue.folder().trader())
@@ -327,14 +346,29 @@ class DoorMemoryTest {
         return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), ISO_8859_1).substring(9));
     }
 
-    private static final class NoLedger implements LedgerSource {
+    /** As while a shard is down. */
+    private static final class StuckLedger implements LedgerSource {
+        final Semaphore started = new Semaphore(0);
+        final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
         @Override
         public Optional<Page> settledPage(Search search) {
-            return Optional.empty();
+            return Optional.of(new Page(List.of(), Map.of(), Page.END, 0, Set.of()));
         }
 
         @Override
         public Optional<Page> currentPage(Search search) {
+            return waitInVain();
+        }
+
+        @Override
+        public Optional<Map<Integer, Page>> shardPages(Map<Integer, Search> searches) {
+            return waitInVain();
+        }
+
+        private <T> Optional<T> waitInVain() {
+            started.release();
+            over.join();
             return Optional.empty();
         }
     }

@@ -1,11 +1,11 @@
 package kestrel.gateway;
 
-import java.util.Objects;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -91,7 +91,10 @@ final class FillSearches {
         return running.size() >= MAX_RUNNING
                 ? null
                 : waiting.keySet().stream()
-                        .filter(keyId -> running.stream().filter(other -> other.keyId.equals(keyId)).count() < MAX_FOR_ONE_KEY)
+                        .filter(keyId -> running.stream()
+                                        .filter(other -> other.keyId.equals(keyId))
+                                        .count()
+                                < MAX_FOR_ONE_KEY)
                         .findFirst()
                         .map(this::take)
                         .orElse(null);

@@ -1,16 +1,16 @@
 package kestrel.gateway;
 
-import kestrel.history.Search;
-import kestrel.history.Page;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import kestrel.history.Page;
+import kestrel.history.Search;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;

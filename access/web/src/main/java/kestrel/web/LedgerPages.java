@@ -54,7 +54,8 @@ final class LedgerPages {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(
-                        Kind.CURRENT, key,
+                        Kind.CURRENT,
+                        key,
                         () -> ledger.settledPage(search)
                                 .flatMap(page ->
                                         page.next() == Page.END ? ledger.currentPage(search) : Optional.of(page)))
@@ -75,7 +76,9 @@ final class LedgerPages {
         String secret = cluster.secret().get().signing() + ":orders";
         Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
         return search(
-                Kind.ORDERS, key, () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
+                Kind.ORDERS,
+                key,
+                () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
     }
 
     Bookmark bookmark(Fields fields, Field field, Markets markets) {

@@ -120,6 +120,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private long heardNanos;
     private long pingedNanos;
     private long unpingedBytes;
+    /** How many long messages have gone with no ping inside, and how many of them the peer is known to have read. */
+    private int unsplitSent;
+
+    private int unsplitRead;
     private long fragmentBytes;
     private long streamBytes;
     private boolean flushDue;
@@ -241,7 +245,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     /** Sets how long the peer may leave pings unanswered, and returns that. */
     long limitSilence(long nanos) {
         silenceNanos = Math.clamp(nanos, Limits.LEAST_SILENCE_NANOS, Limits.SILENCE_NANOS);
-        return silenceNanos;
+        return allowedSilenceNanos();
+    }
+
+    /** A peer that is still reading a long message from before its timer has no ping to answer, and has not had the timer's reply. */
+    private long allowedSilenceNanos() {
+        return unsplitRead == unsplitSent ? silenceNanos : Limits.SILENCE_NANOS;
     }
 
     /** Later pings carry the number too, since a peer need answer only the latest. */
@@ -300,7 +309,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         } else if (!channel.config().isAutoRead()) {
             // A peer that is not being read cannot be blamed for silence. Nor has it been heard.
             heardNanos = nowNanos;
-        } else if (nowNanos - heardNanos > silenceNanos && pingedNanos > heardNanos) {
+        } else if (nowNanos - heardNanos > allowedSilenceNanos() && pingedNanos > heardNanos) {
             close(new HttpError(408, "too_slow", "pings went unanswered"));
         } else if (nowNanos - Math.max(heardNanos, pingedNanos) > silenceNanos / PINGS_PER_SILENCE) {
             ping();
@@ -314,7 +323,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 close(HttpError.malformed(WAIT_FOR_UPGRADE));
             } else if (!closed && stream != null && message instanceof WebSocketFrame frame) {
                 heardNanos = shift.nanos();
-                stream.onHeard(silenceNanos);
+                stream.onHeard(allowedSilenceNanos());
                 onFrame(frame, stream);
             }
         } catch (RuntimeException e) {
@@ -357,6 +366,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private PingWebSocketFrame nextPing() {
         unpingedBytes = 0;
+        if (unsplitRead != unsplitSent) {
+            return new PingWebSocketFrame(Unpooled.buffer(Long.BYTES + Integer.BYTES)
+                    .writeLong(question)
+                    .writeInt(unsplitSent));
+        }
         return question == 0 ? new PingWebSocketFrame() : new PingWebSocketFrame(Unpooled.copyLong(question));
     }
 
@@ -375,13 +389,23 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                             ? new TextWebSocketFrame(isLast, 0, piece)
                             : new ContinuationWebSocketFrame(isLast, 0, piece));
         }
+        if (unpingedBytes > Limits.UNPINGED_BYTES) {
+            unsplitSent++;
+            queue(nextPing());
+        }
     }
 
     private void onFrame(WebSocketFrame frame, Stream served) {
         switch (frame) {
             case PongWebSocketFrame pong -> {
-                if (pong.content().readableBytes() == Long.BYTES) {
-                    served.onAnswer(pong.content().readLong());
+                ByteBuf echo = pong.content();
+                boolean countsUnsplit = echo.readableBytes() == Long.BYTES + Integer.BYTES;
+                if (countsUnsplit && echo.getInt(echo.readerIndex() + Long.BYTES) == unsplitSent) {
+                    unsplitRead = unsplitSent;
+                    served.onHeard(allowedSilenceNanos());
+                }
+                if (countsUnsplit || echo.readableBytes() == Long.BYTES) {
+                    served.onAnswer(echo.readLong());
                 }
             }
             case PingWebSocketFrame ping ->

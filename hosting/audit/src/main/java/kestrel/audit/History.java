@@ -81,7 +81,8 @@ public final class History implements AutoCloseable {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
         int ledger = wiring.venue().placement().settlementIndex();
-        return standby.forAllOf(page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());
+        return standby.forAllOf(
+                page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());
     }
 
     @Override

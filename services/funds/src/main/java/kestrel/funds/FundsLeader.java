@@ -368,7 +368,9 @@ final class FundsLeader implements Leadership {
         Venue venue = Objects.requireNonNull(state.venue());
         throttle.chargeRows(
                 Throttle.Kind.CALL,
-                venue.listing().pairs().size() + venue.keys().size() + venue.frozen().size());
+                venue.listing().pairs().size()
+                        + venue.keys().size()
+                        + venue.frozen().size());
     }
 
     /** Open orders and logged amounts depend on these, so a later listing may only add to them. */

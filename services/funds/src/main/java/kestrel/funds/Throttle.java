@@ -78,7 +78,8 @@ public final class Throttle {
             return true;
         }
         earn();
-        boolean within = ahead[kind.ordinal()] + 1 <= (double) perSecond * kind.multiple + (kind == Kind.RETRY ? SAVED_RETRIES : 0);
+        boolean within = ahead[kind.ordinal()] + 1
+                <= (double) perSecond * kind.multiple + (kind == Kind.RETRY ? SAVED_RETRIES : 0);
         ahead[kind.ordinal()] += within ? 1 : 0;
         return within;
     }

@@ -151,7 +151,8 @@ class DisconnectTimersTest extends Story {
         start(0, 200);
 
         assertThat(client.ask(startTimer(ANN, 0, 200, client.session)))
-                .isInstanceOfSatisfying(TimerState.class, state -> assertThat(state.applied()).isFalse());
+                .isInstanceOfSatisfying(
+                        TimerState.class, state -> assertThat(state.applied()).isFalse());
     }
 
     @Test

@@ -1,11 +1,11 @@
 package kestrel.funds;
 
-import kestrel.protocol.RequestOptions;
-import kestrel.protocol.Request;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.Allowance;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.ETH;
 import static kestrel.funds.FakeVenue.ETH_USD;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
+import kestrel.protocol.Allowance;
 import kestrel.protocol.Asset;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
@@ -574,7 +574,13 @@ class OperatorTest extends Story {
     /** It has just frozen as many accounts as its pace and its rate allow. */
     private FakeClient firmAtItsPace(int requestsPerSecond) {
         Key wide = new Key(
-                "wide", Key.hash("secret"), Key.Access.RISK, 1, Long.MAX_VALUE, new Allowance(requestsPerSecond, 0), false);
+                "wide",
+                Key.hash("secret"),
+                Key.Access.RISK,
+                1,
+                Long.MAX_VALUE,
+                new Allowance(requestsPerSecond, 0),
+                false);
         operate(new IssueKey(wide));
         for (int account = 100; account < 150; account++) {
             ask(wide, new SetFrozen(account, true));

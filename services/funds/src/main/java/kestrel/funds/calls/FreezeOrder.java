@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -61,14 +62,17 @@ final class FreezeOrder {
 
     void onDecided(Asked asked, boolean isDone) {
         if (asked.freezes && isDone) {
-            before(asked).map(Map.Entry::getKey).filter(earlier -> !earlier.freezes).toList().forEach(this::overtake);
+            before(asked)
+                    .map(Map.Entry::getKey)
+                    .filter(earlier -> !earlier.freezes)
+                    .toList()
+                    .forEach(this::overtake);
         }
         forget(asked);
     }
 
     private Stream<Map.Entry<Asked, Long>> before(Asked asked) {
-        return Stream.ofNullable(byAccount.get(asked.account))
-                .flatMap(line -> line.entrySet().stream())
+        return Objects.requireNonNullElse(byAccount.get(asked.account), Map.<Asked, Long>of()).entrySet().stream()
                 .takeWhile(each -> !each.getKey().equals(asked));
     }
 
@@ -79,10 +83,10 @@ final class FreezeOrder {
 
     private void forget(Asked asked) {
         shareOf(asked).remove(asked);
-        byAccount.computeIfPresent(asked.account, (_, line) -> {
-            line.remove(asked);
-            return line.isEmpty() ? null : line;
-        });
+        SequencedMap<Asked, Long> line = byAccount.get(asked.account);
+        if (line != null && line.remove(asked) != null && line.isEmpty()) {
+            byAccount.remove(asked.account);
+        }
     }
 
     private SequencedSet<Asked> shareOf(Asked asked) {

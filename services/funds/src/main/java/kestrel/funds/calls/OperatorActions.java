@@ -1,6 +1,5 @@
 package kestrel.funds.calls;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +35,7 @@ import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.WithReference;
 import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
 
 /** Decides operators' actions, even under pressure, since that is when they are needed. A "no" is logged too, so that a late copy cannot succeed. */
 public final class OperatorActions {
@@ -126,7 +126,8 @@ public final class OperatorActions {
             recorder.decide(sender.keyTag(), call.operationId(), version);
         }
         if (call.operation() instanceof SetFrozen set) {
-            // Also for a copy: while a freeze's command has not returned, the same command is its rerun, and has its id.
+            // Also for a copy: while a freeze's command has not returned, the same command is its rerun, and has its
+            // id.
             freezeOrder.onDecided(asked(sender, call, set), version != Reply.Decided.DECLINED);
         }
         Reply decided = new Reply.Decided(call.callId(), version, why);

@@ -1,9 +1,5 @@
 package kestrel.system.doors;
 
-import java.util.concurrent.Semaphore;
-import java.util.Set;
-import java.util.Map;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +11,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.cli.gateway.GatewaySite;
@@ -232,7 +232,8 @@ class DoorMemoryTest {
         openDoor(1024 * MIB);
         WebClient.Socket stream = web(reader).stream("accounts=none");
         try {
-            stream.send(Collections.nCopies(4, "{'op':'order_feed'},{'op':'history','account':" + account + "}").toString());
+            stream.send(Collections.nCopies(4, "{'op':'order_feed'},{'op':'history','account':" + account + "}")
+                    .toString());
             ledger.started.acquire(4);
 
             web(reader).open("/v1/post-trade").next("records");

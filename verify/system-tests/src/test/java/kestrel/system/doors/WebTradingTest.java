@@ -312,6 +312,24 @@ class WebTradingTest {
     }
 
     @Test
+    void aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer() throws InterruptedException {
+        Socket stream = web.stream("accounts=none");
+        stream.sendAndTurnDeaf("{'op':'key'}");
+        stream.send("{'op':'key','id':'" + "x".repeat(40_000) + "'}");
+        // Once funds has decided a later request, that answer has been written.
+        stream.send(op("new", order(maker, 1, "sell", "10", "1", pair, ",'valid_until':1")));
+        TestVenue.await(() -> status(maker, 1).body().has("reason"));
+
+        stream.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':1000}");
+        Thread.sleep(3000);
+        stream.send(op("new", order(maker, 2, "sell", "10", "1", pair, ",'resent':true")));
+        TestVenue.await(() -> status(maker, 2).body().has("reason"));
+
+        status(maker, 2).is(200, "{'reason':'not_received'}");
+        stream.abort();
+    }
+
+    @Test
     void theControlsReachTheVenue() throws InterruptedException {
         Socket stream = web.stream("accounts=" + maker);
         post(maker, 1, "sell", "10", "1", pair, ",'valid_until':'2001-01-01T00:00:00Z'")

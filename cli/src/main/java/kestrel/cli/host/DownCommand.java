@@ -20,9 +20,8 @@ public final class DownCommand implements Runnable {
         List<String> running = processes.running(folder.names());
         System.out.println("stopped " + processes.stopAll() + " processes");
 
-        List<String> behind = running.stream()
-                .filter(name -> ShortArchive.isNoted(folder, name))
-                .toList();
+        List<String> behind =
+                running.stream().filter(ShortArchive.check(folder)).toList();
         if (!behind.isEmpty()) {
             throw new CommandException(String.join(", ", behind)
                     + " could not archive all that follows the last backup, so a restore may stop short; keep the data folders,"

@@ -9,23 +9,28 @@ record ArchiveFinisher(Host host, Store<?> store, ArchiveCopier copier, ArchiveS
     private static final long STOP_NANOS = 15_000_000_000L;
 
     /** A long archive cannot be read whole at a stop, since the group is a member short meanwhile. */
-    private static final long STOP_CHECK_NANOS = 2_000_000_000L;
+    static final long STOP_CHECK_NANOS = 2_000_000_000L;
 
     /** Members that stop together write the same files, and can hide each other's entries for a moment. */
     private static final int STOP_TRIES = 5;
 
     /** Returns whether a restore from the last backup would lack nothing that this member could have added. */
-    boolean finish(ArchivePolicy policy, Log log, long committed) {
+    boolean finish(ArchivePolicy policy, Log log, long committed, long checkNanos) {
         host.archiveWorker().drain();
+        UnreadStretch.clear(host.folder(""));
         long deadline = host.platform().nanos() + STOP_NANOS;
         long gap = ArchiveReader.NO_GAP;
         for (int tries = 1; tries <= STOP_TRIES && gap >= log.start(); tries++) {
             ArchiveCopier.Result result = copier.copyAll(log, committed, deadline);
             if (result == null && policy.hasBackup()) {
                 // The routine check may be minutes away, and the operator may now give up the disks.
-                long checkUntil = Math.min(deadline, host.platform().nanos() + STOP_CHECK_NANOS);
+                long checkUntil = Math.min(deadline, host.platform().nanos() + checkNanos);
                 try {
                     gap = scrubber.gapAfterBackup(policy, copier.handedOver(log), checkUntil);
+                    if (host.platform().nanos() >= checkUntil) {
+                        new UnreadStretch(store.service(), policy.restoredFrom(), copier.handedOver(log))
+                                .leaveIn(host.folder(""));
+                    }
                 } catch (UncheckedIOException e) {
                     host.platform().note("cannot check the archive: " + e.getMessage());
                     return false;

@@ -181,10 +181,10 @@ final class Archiver {
     }
 
     /** For a process that is stopping. It blocks. */
-    void finish(Log log, long committed) {
+    void finish(Log log, long committed, long checkNanos) {
         ArchivePolicy policy = policy();
         if (policy != null && (policy.hasBackup() || !host.archiveWatch.isHung())) {
-            finished = new ArchiveFinisher(host, store, copier, scrubber).finish(policy, log, committed);
+            finished = new ArchiveFinisher(host, store, copier, scrubber).finish(policy, log, committed, checkNanos);
         }
     }
 

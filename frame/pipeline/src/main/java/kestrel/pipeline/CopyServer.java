@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CopyServer {
     static final int BLOCK = 1;
     static final int TRIMMED = 2;
-    private static final int LACKING = 3;
+    static final int LACKING = 3;
     private static final int PIECE_BYTES = 1 << 20;
     /** How long a snapshot waits for the question for its next piece, while newer ones take its place. */
     private static final long LOAN_NANOS = 10_000_000_000L;

@@ -47,6 +47,13 @@ public final class Rebuilds {
         return answer.hasRemaining() && answer.u8() == CopyServer.TRIMMED ? Cursor.read(answer) : null;
     }
 
+    /** For a tool: where the log goes on, if an answer to {@link MessageType#READ_ARCHIVED} says that the copy lacks the entries. */
+    public static @Nullable Cursor lackingUpTo(Decoder answer) {
+        return answer.hasRemaining() && answer.u8() == CopyServer.LACKING
+                ? Remains.read(answer).next()
+                : null;
+    }
+
     /** For the tool: gives a twin that asks the snapshot which it was offered. */
     public static void serveSnapshots(Mesh mesh, Function<String, @Nullable Snapshots> offered) {
         mesh.onCall(MessageType.READ_SNAPSHOT, (question, answer) -> {

@@ -462,7 +462,7 @@ public final class Store<M extends StateMachine> {
     /** For a process that is stopping, once its log is synced. It blocks. */
     public void finishArchiving() {
         if (archiver != null && log != null) {
-            archiver.finish(log, Math.min(log.end(), owner.finalPosition()));
+            archiver.finish(log, Math.min(log.end(), owner.finalPosition()), ArchiveFinisher.STOP_CHECK_NANOS);
         }
     }
 

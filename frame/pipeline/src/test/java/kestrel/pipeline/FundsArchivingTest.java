@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import kestrel.log.Archive;
 import kestrel.log.Block;
@@ -454,6 +455,29 @@ class FundsArchivingTest {
         assertThat(isUnfinished(() -> readable.add(readable(ofA, Cursor.START))))
                 .isEqualTo(!logHasIt);
         assertThat(readable.getFirst() > 0).isEqualTo(logHasIt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStopLeavesToDownWhatItHadNoTimeToReadBack(boolean isDamaged) {
+        start(false);
+        backUp();
+        record(200);
+        long last = files(ofA).starts().last();
+        if (isDamaged) {
+            ofA.flipBit(files(ofA).path(last), Segments.HEADER_BYTES + 5, 0);
+        }
+        Folder data = a().host.folder("");
+
+        rig.world
+                .host("a")
+                .post(() -> Objects.requireNonNull(a().store().archiver).finish(log(), a().visible(), 0));
+        rig.await(() -> UnreadStretch.in(data).isPresent());
+        assertThat(UnreadStretch.in(data).orElseThrow().firstGap(new Folder(ofA, "", 1)))
+                .isEqualTo(isDamaged ? OptionalLong.of(last) : OptionalLong.empty());
+
+        assertThat(isUnfinished()).isFalse();
+        assertThat(UnreadStretch.in(data)).isEmpty();
     }
 
     @Test

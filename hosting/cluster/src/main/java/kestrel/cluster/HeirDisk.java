@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -11,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.log.Segments;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
@@ -31,7 +34,15 @@ public final class HeirDisk implements Disk {
     private final Set<String> pending = ConcurrentHashMap.newKeySet();
     private final Set<String> deleted = ConcurrentHashMap.newKeySet();
 
+    /** By folder, how many segments the restore found. */
+    private final Map<String, Long> segmentCounts;
+
     public HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited) {
+        this(own, heir, inherited, Map.of());
+    }
+
+    HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, Long> segmentCounts) {
+        this.segmentCounts = segmentCounts;
         this.own = own;
         top = new Folder(own, "", heir.id(), HistoryTags.ofFiled(heir.history()));
         this.inherited = inherited;
@@ -84,10 +95,10 @@ public final class HeirDisk implements Disk {
                 .toList();
     }
 
-    /** Copies the rest of a folder, and returns false if no old archive shows it. Processes that do it at once share the work by chance. */
+    /** Copies the rest of a folder, and returns false if the old archives in reach lack some of it. Processes that do it at once share the work by chance. */
     public boolean copyRest(String folder, String process) {
         List<String> names = new ArrayList<>(inherited.names(folder).reversed());
-        if (names.isEmpty()) {
+        if (names.isEmpty() || lacksSegments(folder)) {
             return false;
         }
         Collections.shuffle(names.subList(0, names.size() - 1));
@@ -95,6 +106,16 @@ public final class HeirDisk implements Disk {
         own.syncFolder(folder);
         touch(mark(folder), process);
         return true;
+    }
+
+    /** Whether some that the restore found are out of reach. Those of a record that expires may have gone from its start. */
+    private boolean lacksSegments(String folder) {
+        Segments log = new Segments(new Folder(this, folder, top.clusterId()));
+        NavigableSet<Long> starts = log.starts().headSet(inherited.limit(folder), false);
+        return starts.size() < segmentCounts.getOrDefault(folder, 0L)
+                && starts.stream()
+                        .skip(folder.equals(ArchivePlace.LEDGER) ? 0 : 1)
+                        .anyMatch(start -> log.fileEnd(start - 1) < start);
     }
 
     /** Copies a file unless it is here, and returns the bytes written. The caller syncs the folder. */

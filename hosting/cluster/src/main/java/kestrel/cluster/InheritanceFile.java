@@ -83,6 +83,9 @@ public final class InheritanceFile {
         toml.append("\n[limits]\n");
         heir.unsettledFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
+        toml.append("\n[segments]\n");
+        heir.pendingFolders()
+                .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.segmentCount(folder) + "\n"));
         try {
             DurableFiles.replace(file, toml.toString(), DurableFiles.PRIVATE);
         } catch (IOException e) {
@@ -92,7 +95,8 @@ public final class InheritanceFile {
 
     private Disk read(TomlFile toml, Disk own) {
         // A restored folder that is copied over an old one keeps that one's file.
-        if (toml.only("version", "history", "bucket", "folder", "limits").number("history")
+        if (toml.only("version", "history", "bucket", "folder", "limits", "segments")
+                        .number("history")
                 != cluster.file().history()) {
             return own;
         }
@@ -118,13 +122,18 @@ public final class InheritanceFile {
                     bucket,
                     List.of()));
         }
-        Map<String, Long> limits = new LinkedHashMap<>();
-        TomlFile listed = toml.table("limits");
-        listed.keys().forEach(folder -> limits.put(folder, listed.number(folder)));
         return new HeirDisk(
                 own,
                 cluster.file(),
-                new InheritedFiles(archives, limits, cluster.file().id(), true));
+                new InheritedFiles(
+                        archives, numbers(toml.table("limits")), cluster.file().id(), true),
+                toml.has("segments") ? numbers(toml.table("segments")) : Map.of());
+    }
+
+    private static Map<String, Long> numbers(TomlFile table) {
+        Map<String, Long> byFolder = new LinkedHashMap<>();
+        table.keys().forEach(folder -> byFolder.put(folder, table.number(folder)));
+        return byFolder;
     }
 
     private static InheritedFiles.Source source(String name, Disk disk, TomlFile toml, List<String> owners) {

@@ -165,7 +165,11 @@ public final class InheritedFiles {
         return Math.min(limit(folder), Objects.requireNonNullElse(starts.higher(start), Long.MAX_VALUE));
     }
 
-    private long limit(String folder) {
+    int segmentCount(String folder) {
+        return log(folder).starts().headSet(limit(folder)).size();
+    }
+
+    long limit(String folder) {
         return limits.getOrDefault(folder, 0L);
     }
 

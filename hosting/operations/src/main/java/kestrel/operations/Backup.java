@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import kestrel.audit.Entries;
 import kestrel.audit.Overtaken;
 import kestrel.audit.Survey;
+import kestrel.audit.Unreadable;
 import kestrel.audit.Violation;
 import kestrel.client.ClientException;
 import kestrel.cluster.ArchivePlace;
@@ -158,7 +159,7 @@ public final class Backup {
             return work.get();
         } catch (RuntimeException e) {
             DurableFiles.discard(path);
-            throw e instanceof Overtaken || e instanceof Violation
+            throw e instanceof Overtaken || e instanceof Violation || e instanceof Unreadable
                     ? new CommandException("the backup could not be finished: " + e.getMessage(), e)
                     : e;
         }
@@ -202,7 +203,7 @@ public final class Backup {
                     wiring.service(lane),
                     lane < wiring.shards() ? unarchived(wiring.service(lane), earliest(needed)) : earliest(needed));
         }
-        copyDerived(ServiceNames.SETTLEMENT, ledgerStart());
+        copyLedger();
         requireSamePartitions(site.survey().wiring());
         List<ProcessSpec> members = site.processes().stream()
                 .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
@@ -318,11 +319,32 @@ public final class Backup {
     private void copyDerived(String service, Cursor from) {
         try (LogFiles files = open(service, from, false)) {
             read(service, files.end(), header(service).output().position(), Long.MAX_VALUE, files::copy);
-            parts.add(new Manifest.Part(
-                    service,
-                    withSnapshot.contains(service),
-                    service.equals(ServiceNames.SETTLEMENT) && archive == null ? Cursor.START : from,
-                    files.end()));
+            parts.add(new Manifest.Part(service, withSnapshot.contains(service), from, files.end()));
+        }
+    }
+
+    /** A gap that nobody can fill must not keep the venue from ever being copied again. */
+    private void copyLedger() {
+        String service = ServiceNames.SETTLEMENT;
+        long end = header(service).output().position();
+        Cursor from = ledgerStart();
+        Cursor start = archive == null ? Cursor.START : from;
+        while (true) {
+            LogFiles files = open(service, from, false);
+            try (files) {
+                read(service, files.end(), end, Long.MAX_VALUE, files::copy);
+                parts.add(new Manifest.Part(service, withSnapshot.contains(service), start, files.end()));
+                return;
+            } catch (Unreadable e) {
+                long gap = files.end().position();
+                from = BackedUpLedger.afterGap(site, files.end())
+                        .filter(next -> next.position() <= end)
+                        .orElseThrow(() -> e);
+                start = from;
+                new BackedUpLedger(path, root).setAside(gap);
+                Progress.say("no twin has the ledger from position " + gap + " up to " + from.position()
+                        + ", so the copy has that gap too");
+            }
         }
     }
 
@@ -364,7 +386,12 @@ public final class Backup {
      */
     private void reuseLedger(Path earlier) {
         Folder other = new Folder(new FolderDisk(earlier), "", root.clusterId());
-        Manifest.read(earlier, other);
+        Manifest manifest = Manifest.read(earlier, other);
+        if (!manifest.isInArchive() && manifest.parts().getLast().start().position() > 0) {
+            Progress.say(
+                    "the ledger in " + earlier + " has a gap, which may have been filled since, so it is not reused");
+            return;
+        }
         Segments segments = new Segments(Manifest.in(other, Store.logPath(ServiceNames.SETTLEMENT)));
         Cursor snapshot = header(ServiceNames.SETTLEMENT).output();
         long shared = Objects.requireNonNullElse(segments.starts().floor(snapshot.position()), 0L);

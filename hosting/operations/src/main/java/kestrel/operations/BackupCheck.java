@@ -43,17 +43,18 @@ final class BackupCheck {
         Folder root =
                 new Folder(FolderDisk.readOnly(saved.path()), "", saved.file().id());
         Manifest manifest = Manifest.read(saved.path(), root);
-        requireWhole(root, manifest);
+        requireWhole(saved.path(), root, manifest);
         FolderEdits.requireRestorable(saved, !manifest.isInArchive());
         return manifest;
     }
 
-    private static void requireWhole(Folder root, Manifest manifest) {
+    private static void requireWhole(Path saved, Folder root, Manifest manifest) {
         Progress progress = new Progress("checking the backup", manifest.parts().size());
         for (Manifest.Part part : manifest.parts()) {
             requireIntact(root, part);
             progress.update(manifest.parts().indexOf(part));
         }
+        new BackedUpLedger(saved, root).requireIntact();
         requireFit(root, manifest);
     }
 

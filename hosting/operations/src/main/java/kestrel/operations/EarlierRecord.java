@@ -109,7 +109,8 @@ final class EarlierRecord {
 
     /** Fails if none of the archives is one that the ledger was kept in. */
     void requireLedger() {
-        if (manifest.parts().getLast().start().position() > 0
+        if (manifest.isInArchive()
+                && manifest.parts().getLast().start().position() > 0
                 && archives.stream()
                         .filter(archive -> !archive.leftOut().contains(ArchivePlace.LEDGER))
                         .map(InheritedFiles.Source::disk)
@@ -124,6 +125,12 @@ final class EarlierRecord {
     /** Says where the ledger first fails to lead up to the backup's part. Only a thorough check reads more than its first and last files. */
     Optional<String> ledgerGap(boolean isThorough) {
         Cursor end = manifest.parts().getLast().start();
+        if (!manifest.isInArchive()) {
+            return Site.unless(
+                    end.position() == 0,
+                    "when the backup was taken, the ledger had a gap that ends at position " + end.position()
+                            + ". A restore has every balance, and a ledger with that gap");
+        }
         SegmentCopies ledger = inherited().log(ArchivePlace.LEDGER);
         long lastFile = Objects.requireNonNullElse(ledger.starts().lower(end.position()), 0L);
         Progress progress = new Progress("checking the archived ledger", end.position());

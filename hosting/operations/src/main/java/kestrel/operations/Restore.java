@@ -277,14 +277,7 @@ public final class Restore {
         if (first > 0 && Files.notExists(archive)) {
             DurableFiles.createEmpty(archive, "rwxr-xr-x");
         }
-        for (long start : ledger.starts().headSet(first, false)) {
-            Path file = backup.resolve(ledger.path(start));
-            // Without a log's padding, since an archive's files end where their entries do.
-            long bytes = Segments.HEADER_BYTES
-                    + Objects.requireNonNull(ledger.starts().higher(start))
-                    - start;
-            DurableFiles.copyStart(file, bytes, archive.resolve(file.getFileName()));
-        }
+        new BackedUpLedger(backup, root).archive(first, archive);
         return first;
     }
 

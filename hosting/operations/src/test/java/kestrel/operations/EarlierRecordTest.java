@@ -130,6 +130,32 @@ class EarlierRecordTest {
         assertThat(heirsArchive().copyRest(LEDGER, "twin")).isEqualTo(owner.endsWith("west"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFolderIsNotCopiedWhileTheOnlyArchiveWithOneOfItsFilesIsAway(int file) throws IOException {
+        write("a", LEDGER, 120, TAG);
+        write("b", LEDGER, 120, TAG);
+        Files.delete(ledgerFile("a", file));
+        record("a", "b").handTo(heir(), 0);
+        Files.move(files.resolve("b"), files.resolve("away"));
+
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isFalse();
+        assertThat(heirsArchive().pendingFolders()).containsExactly(LEDGER);
+
+        Files.move(files.resolve("away"), files.resolve("b"));
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isTrue();
+        assertThat(readable(heirsArchive(), LEDGER)).isEqualTo(start);
+    }
+
+    @Test
+    void aFileThatTheRestoreDidNotFindEitherIsNotWaitedFor() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        Files.delete(ledgerFile("a", 0));
+        record("a").handTo(heir(), 0);
+
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isTrue();
+    }
+
     @Test
     void damageIsStillNamedIfTheRestoreCopiedEverything() throws IOException {
         write("a", LEDGER, 120, TAG);

@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.cluster.ClusterFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -84,6 +85,37 @@ class WholeCopiesTest {
             }
             assertThat(cluster.succeed("status")).contains(HOLE);
             cluster.succeed("ready-to-stop", "settlement-0");
+        }
+    }
+
+    @Test
+    void aLedgerWithGapsIsBackedUpAndRestoredWithAllThatIsLeft(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(dir.resolve("k"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+            cluster.upAndFund();
+            Path ledger = cluster.folder.archiveDir().resolve("ledger");
+            while (Files.notExists(ledger) || files(ledger, ".segment").size() < 5) {
+                cluster.trade(1000);
+            }
+            List<Path> old = files(ledger, ".segment").subList(0, 5);
+            long last = Long.parseLong(old.getLast().getFileName().toString().replace(".segment", ""));
+            while (TWINS.stream().anyMatch(twin -> cluster.firstLedgerFile(twin) <= last)) {
+                cluster.trade(1000);
+            }
+            cluster.succeed("down");
+            Files.delete(old.get(0));
+            Files.delete(old.get(2));
+            cluster.succeed("up");
+
+            cluster.succeed("backup", "--to=" + dir.resolve("backup"));
+            Invocation restore = Invocation.of("restore", "--drill", "--from=" + dir.resolve("backup"), "--dir=" + dir.resolve("new"));
+
+            assertThat(restore.err()).contains("the ledger had a gap");
+            assertThat(restore.code()).isZero();
+            Path restored = ClusterFolder.open(dir.resolve("new")).archiveDir().resolve("ledger");
+            for (Path kept : List.of(old.get(1), old.get(3))) {
+                assertThat(restored.resolve(kept.getFileName())).hasSameBinaryContentAs(kept);
+            }
         }
     }
 

@@ -11,5 +11,3 @@
 The first fix left such a pair out of the top line, which could then say that every pair was halted. A second model tester found that.
 
 **Tests.** `ConsoleTroubleTest.aStoppedStandbyIsCalledNotReadyEvenInAHalt` and the next, which both fail without the fix.
-
-**Still open.** A gateway that has no funds leader cannot check a key, so its console shows no process, and a standby's says that trading has stopped.

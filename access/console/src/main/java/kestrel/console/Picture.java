@@ -22,6 +22,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Phase;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.ListingRules;
@@ -92,6 +93,42 @@ final class Picture {
         writeStandby(out);
     }
 
+    /** Whether funds is in reach, and has no leader to give a lease. Otherwise this gateway is cut off, and others may serve. */
+    boolean explainsMissingLease() {
+        List<ProcessSpec> members = round.processes().stream()
+                .filter(process ->
+                        process.role() == Role.FUNDS && round.answers().containsKey(process.name()))
+                .toList();
+        long led = members.stream()
+                .filter(member -> vitalsOf(member.name()).sum(Vital.FUNDS_LEADER) > 0)
+                .mapToInt(ProcessSpec::partition)
+                .filter(partition ->
+                        partition >= 0 && partition < venue.listing().partitions())
+                .distinct()
+                .count();
+        return !members.isEmpty() && (isStandby() || led < venue.listing().partitions());
+    }
+
+    /** Only which processes run. */
+    void writeOutline(Json out) {
+        out.text("outline", isStandby() ? "standby" : "no_leader")
+                .name("processes")
+                .array();
+        round.processes().forEach(process -> beginProcess(process, out).endObject());
+        out.endArray();
+    }
+
+    private boolean isStandby() {
+        return venue.sites().stage() == Sites.Stage.FOLLOWING;
+    }
+
+    private Json beginProcess(ProcessSpec process, Json out) {
+        return out.object()
+                .text("name", process.name())
+                .word("role", process.role())
+                .word("state", stateOf(process.name()));
+    }
+
     /** Only a leader whose venue has a standby gives its figures. */
     private void writeStandby(Json out) {
         round.answers().values().stream()
@@ -138,7 +175,7 @@ final class Picture {
     private void writeProcess(ProcessSpec process, Json out) {
         String name = process.name();
         Vitals vitals = vitalsOf(name);
-        out.object().text("name", name).word("role", process.role()).word("state", stateOf(name));
+        beginProcess(process, out);
         out.text("address", process.address().toString()).number("partition", process.partition());
         Address http = process.endpoints().http();
         if (http != null) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,6 +14,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
+import kestrel.protocol.Venue;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +37,15 @@ final class Watcher {
     private @Nullable Asker asker;
     private CompletableFuture<Round> latest = new CompletableFuture<>();
     private long latestNanos;
+    private volatile @Nullable Venue venue;
 
     Watcher(Supplier<ClusterSpec> spec) {
         this.spec = spec;
+    }
+
+    /** As funds members had told it by the last round. A gateway that has never opened gives its doors none. */
+    Optional<Venue> venue() {
+        return Optional.ofNullable(venue);
     }
 
     synchronized CompletableFuture<Round> look() {
@@ -134,6 +142,7 @@ final class Watcher {
                     open.askedMillis(), open.processes(), Set.copyOf(open.connected()), Map.copyOf(open.answers()));
             open = null;
             wanted = null;
+            venue = links.venue();
             result.complete(done);
             return IDLE;
         }

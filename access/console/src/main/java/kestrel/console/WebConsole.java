@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.doors.Doors;
 import kestrel.protocol.Key;
+import kestrel.protocol.Venue;
 import kestrel.web.Exchange;
 import kestrel.web.HttpError;
 import kestrel.web.Json;
@@ -39,12 +40,37 @@ public final class WebConsole {
     public static List<Route> routes(Doors doors) {
         WebConsole console = new WebConsole(doors);
         return List.of(
-                Route.get("/console/state", console::serveState),
+                Route.open("/console/state", console::serveState),
                 Route.open("/console/*", exchange -> console.serveFile(exchange.rest(), exchange)),
                 Route.open("/", exchange -> console.serveFile("index.html", exchange)));
     }
 
     private void serveState(Exchange exchange) {
+        if (!doors.holdsLease()) {
+            serveOutline(exchange);
+        } else if (exchange.admit()) {
+            servePicture(exchange);
+        }
+    }
+
+    /** No key can be vouched for without a lease, so this tells only what each process's {@code /ready} tells anyone. */
+    private void serveOutline(Exchange exchange) {
+        exchange.ask(0, watcher::look, round -> {
+            Venue venue = watcher.venue().orElseThrow(HttpError::outOfTouch);
+            Key key = exchange.keyAmong(venue.keys())
+                    .filter(shown -> shown.access().includes(Key.Access.OPERATE))
+                    .orElseThrow(HttpError::outOfTouch);
+            Picture picture = new Picture(round, venue, key, doors.site()::url);
+            if (!picture.explainsMissingLease()) {
+                throw HttpError.outOfTouch();
+            }
+            Json out = new Json().object().text("gateway", doors.name());
+            picture.writeOutline(out);
+            exchange.answer(200, out.endObject());
+        });
+    }
+
+    private void servePicture(Exchange exchange) {
         exchange.require(Key.Access.OPERATE);
         exchange.ask(0, watcher::look, round -> {
             Json out = new Json().object().text("gateway", doors.name());

@@ -80,6 +80,14 @@ export function verdict(state) {
   return closed.length ? ['warn', `${live}, and ${some}`] : ['good', live];
 }
 
+/** With no funds leader, as at a standby site, a gateway tells only which processes run. */
+export function verdictOfOutline({outline, processes}) {
+  const away = processes.filter(process => process.state !== 'live');
+  if (outline !== 'standby') return ['bad', 'Trading has stopped, unless funds has a leader that this gateway cannot reach'];
+  const health = away.length ? `${names(away)} ${away.length > 1 ? 'are' : 'is'} not live` : `All ${processes.length} processes are live`;
+  return ['warn', `This is a standby site, which takes no orders. ${health}. For the venue, see the live site's console`];
+}
+
 /** A gateway that cannot reach funds cannot check a key, so its refusal is all that it tells. */
 export const verdictWithoutState = error =>
   error.code === 'not_ready' ? 'Trading has stopped, unless this gateway alone is cut off from funds'

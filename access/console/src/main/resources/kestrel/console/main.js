@@ -3,9 +3,9 @@ import {showCharts} from './charts.js';
 import {byId, html, show} from './dom.js';
 import {sentence} from './errors.js';
 import {clock} from './format.js';
-import {changesBetween, isBlind, verdict, verdictWithoutState} from './health.js';
+import {changesBetween, isBlind, verdict, verdictOfOutline, verdictWithoutState} from './health.js';
 import {showMoney, startMoney} from './money.js';
-import {showPipeline} from './pipeline.js';
+import {showOutline, showPipeline} from './pipeline.js';
 import {ratesBetween} from './rates.js';
 import {showRestrictions} from './restrictions.js';
 
@@ -36,6 +36,11 @@ function showState(state, askedTime) {
   byId('lost').hidden = byId('sign-in').hidden = true;
   byId('sign-out').hidden = document.querySelector('main').hidden = false;
   show(byId('served-by'), `seen from ${state.gateway} at ${clock(now.at)}`);
+  document.querySelector('main').classList.toggle('outline', Boolean(state.outline));
+  if (state.outline) {
+    showVerdict(...verdictOfOutline(state));
+    return showOutline(state);
+  }
   showVerdict(...verdict(state));
   // Viewers share rounds, so the same one can come twice.
   if (state.asked_ms === latest?.state.asked_ms) return;
@@ -59,6 +64,7 @@ function showLost(error) {
     .filter(process => process.console && process.state === 'live' && process.name !== before.state.gateway) ?? [];
   showVerdict('bad', verdictWithoutState(error));
   if (latest) showPipeline(latest.state, null, true);
+  Object.assign(document.querySelector('main'), {hidden: !latest, className: ''});
   byId('lost').hidden = false;
   show(byId('lost'),
     sentence(error),

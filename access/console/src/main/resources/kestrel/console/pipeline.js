@@ -30,16 +30,17 @@ function facts(process, rates) {
 }
 
 function card(process, rates, unseen, partitioned) {
+  const isOutline = process.address == null;
   const state = unseen ? 'unknown' : process.sick && process.state === 'live' ? 'sick' : process.state;
   const budget = process.disk_budget_bytes ? `, disk budget ${bytes(process.disk_budget_bytes)}` : '';
-  return html('div', {class: `card ${state}`, 'data-process': process.name, title: process.address + budget},
+  return html('div', {class: `card ${state}`, 'data-process': process.name, title: isOutline ? '' : process.address + budget},
     html('div', {class: 'name'},
       html('b', {}, process.name),
       process.leader === true && html('span', {class: 'tag'}, 'leader'),
       partitioned && process.role === 'funds' && html('span', {class: 'hint'}, `partition ${process.partition}`),
       process.shards > 0 && html('span', {class: 'hint'}, plural(process.shards, 'shard')),
       html('span', {class: 'state'}, STATE_WORDS[state] ?? state)),
-    html('dl', {}, facts(process, rates)),
+    !isOutline && html('dl', {}, facts(process, rates)),
     process.disk_short === true && html('p', {class: 'why bad'}, 'short of disk'),
     process.archive_trouble === true && html('p', {class: 'why warn'}, 'its archive is failing or damaged'),
     process.sick && html('p', {class: 'why'}, process.sick));
@@ -73,18 +74,28 @@ function showFigures(state, rates) {
     figure('Trades to settle', count(unsettled)));
 }
 
-/** From a state that is `outdated`, nothing is known of how any process is now. */
-export function showPipeline(state, rates, outdated = false) {
-  const blind = outdated || isBlind(state);
-  const partitioned = state.processes.some(process => process.partition > 0);
-  const cards = (...roles) => state.processes.filter(process => roles.includes(process.role))
-    .map(process => card(process, rates, outdated || blind && process.name !== state.gateway, partitioned));
+function showCards(processes, rates, isUnseen) {
+  const partitioned = processes.some(process => process.partition > 0);
+  const cards = (...roles) => processes.filter(process => roles.includes(process.role))
+    .map(process => card(process, rates, isUnseen(process), partitioned));
   const matching = cards('matching');
   byId('pipeline').classList.toggle('wide', matching.length > MOST_FULL_CARDS);
   show(byId('gateways'), cards('gateway'));
   show(byId('funds'), cards('funds'));
   show(byId('matching'), matching);
   show(byId('settlement'), cards('settlement', 'spare'));
+}
+
+export function showOutline({processes}) {
+  showCards(processes, null, () => false);
+  ['shards', 'figures'].forEach(id => show(byId(id)));
+  ['flow-in', 'flow-matched', 'flow-settled'].forEach(id => showFlow(id, null));
+}
+
+/** From a state that is `outdated`, nothing is known of how any process is now. */
+export function showPipeline(state, rates, outdated = false) {
+  const blind = outdated || isBlind(state);
+  showCards(state.processes, rates, process => outdated || blind && process.name !== state.gateway);
   show(byId('shards'), blind ? [] : state.shards.map((shard, number) => shardCell(shard, number, rates)));
   showFlow('flow-in', rates?.sent);
   showFlow('flow-matched', rates?.matched);

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Address;
 import kestrel.protocol.Asset;
@@ -33,6 +35,28 @@ class PictureTest {
     @Test
     void aKeyForSomeAccountsSeesOnlyTheirFreezesAndNoTotals() {
         assertThat(shownTo(100, 199)).contains("\"frozen\":[\"150\"]").doesNotContain("123456");
+    }
+
+    @Test
+    void anOutlineTellsOnlyWhichProcessesRunAndOnlyIfFundsIsSeenToHaveNoLeader() {
+        Vitals leader = new Vitals();
+        leader.add(Vital.FUNDS_LEADER, true);
+        Json out = new Json().object();
+        ofFunds(Map.of("funds-0", new Vitals())).writeOutline(out);
+
+        assertThat(out.toString())
+                .contains("no_leader", "funds-0", "recovering")
+                .doesNotContain("7777", "hidden");
+        assertThat(ofFunds(Map.of("funds-0", new Vitals())).explainsMissingLease())
+                .isTrue();
+        assertThat(ofFunds(Map.of("funds-0", leader)).explainsMissingLease()).isFalse();
+        assertThat(ofFunds(Map.of()).explainsMissingLease()).isFalse();
+    }
+
+    private static Picture ofFunds(Map<String, Vitals> answers) {
+        List<ProcessSpec> member = List.of(new ProcessSpec("funds-0", Role.FUNDS, new Address("hidden", 1), 0, null));
+        Key key = new Key("desk", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
+        return new Picture(new Round(0, member, answers.keySet(), answers), VENUE, key, Address::toString);
     }
 
     private static String shownTo(long firstAccount, long lastAccount) {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -182,8 +183,21 @@ public final class Exchange {
         return answered;
     }
 
-    /** If the key is turned down, the answer follows once it is known whether the gateway was just behind. */
-    private boolean admit() {
+    /** For an open route: the one of these that the caller shows, with its secret. */
+    public Optional<Key> keyAmong(List<Key> keys) {
+        String[] shown = shownKey();
+        return keys.stream()
+                .filter(key -> shown.length == 2 && key.id().equals(shown[0]) && key.matches(shown[1]))
+                .findFirst();
+    }
+
+    private String[] shownKey() {
+        return HttpConnection.idAndSecret(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
+                .split(":", 2);
+    }
+
+    /** Checks the key, as for a route that is not open. If it is turned down, the answer follows once it is known whether the gateway was just behind. */
+    public boolean admit() {
         if (!loop().doors().holdsLease()) {
             throw HttpError.outOfTouch();
         }
@@ -192,8 +206,7 @@ public final class Exchange {
             login();
             return true;
         } catch (HttpError badKey) {
-            String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-            String[] key = HttpConnection.idAndSecret(header).split(":", 2);
+            String[] key = shownKey();
             if (key.length < 2 || badKey.status() != 401) {
                 throw badKey;
             }

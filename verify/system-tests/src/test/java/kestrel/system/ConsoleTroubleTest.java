@@ -112,7 +112,7 @@ class ConsoleTroubleTest {
     }
 
     @Test
-    void aReversalAndThenNoFunds() {
+    void aReversalAndThenNoFunds() throws IOException {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.upAndFund();
             cluster.trade(200);
@@ -126,6 +126,21 @@ class ConsoleTroubleTest {
             browser.await("#market", "Traded Price Quantity reversed");
 
             cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
+            browser.await("#verdict.bad", "Trading has stopped");
+            browser.await("[data-process=funds-0]", "down");
+            browser.open("about:blank");
+            watch(cluster);
+            browser.await("#verdict.bad", "Trading has stopped");
+            browser.await("[data-process=funds-1]", "down");
+            browser.await("[data-process=spare-0]", "live");
+            browser.photograph("no-funds");
+
+            cluster.succeed("up");
+            browser.await("#verdict.good", "All 9 processes are live");
+            browser.enter("#account", "1");
+            browser.await("#holdings", "Account 1 had");
+
+            cluster.handle.processes().kill(List.of("funds-0", "funds-1", "funds-2"));
             browser.await("#verdict.bad", "Trading has stopped");
             browser.await("[data-process=funds-0]", "unknown");
             browser.enter("#account", "1");

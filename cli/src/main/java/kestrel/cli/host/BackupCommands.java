@@ -16,6 +16,7 @@ import kestrel.cli.output.LossRows;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DrillMark;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Predecessors;
@@ -167,7 +168,9 @@ public final class BackupCommands {
                                             + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
                 ClusterFolder restored = restore.into(dir, hosts, basePort, keptKeys, drill);
-                if (!drill) {
+                if (drill) {
+                    DrillMark.set(restored);
+                } else {
                     Progress.say(
                             new Predecessors(restored).note(FolderEdits.saved(from), archives, restore.replaced())
                                     ? "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"

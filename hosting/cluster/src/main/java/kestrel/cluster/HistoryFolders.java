@@ -35,7 +35,8 @@ public final class HistoryFolders {
         if (hasFundsLog(own)) {
             return own;
         }
-        List<Path> all = in(named, History.UNKNOWN);
+        boolean hasOnlyDrills = before(named, Long.MAX_VALUE).stream().allMatch(DrillMark::isIn);
+        List<Path> all = in(named, History.UNKNOWN, hasOnlyDrills);
         return all.size() == 1 && !hasFundsLog(named) ? all.getFirst() : named;
     }
 
@@ -51,10 +52,10 @@ public final class HistoryFolders {
         return history == History.UNKNOWN ? HistoryTags.ofArchive(log) : HistoryTags.of(history);
     }
 
-    /** The archives on the same storage of venues that were restored later. */
+    /** The archives on the same storage of venues that were restored later, and not as a drill. */
     public static List<Path> after(Path archive) {
         Path whole = archive.toAbsolutePath().normalize();
-        return in(storageOf(whole), historyOf(whole));
+        return in(storageOf(whole), historyOf(whole), false);
     }
 
     /** The archives on a storage of the histories before one. The first history's is the storage itself, if it was used. */
@@ -100,11 +101,12 @@ public final class HistoryFolders {
         return FolderDisk.readOnly(archive).list("").stream().anyMatch(name -> name.startsWith("funds-"));
     }
 
-    private static List<Path> in(Path storage, long afterHistory) {
+    private static List<Path> in(Path storage, long afterHistory, boolean withDrills) {
         return FolderDisk.readOnly(storage).list("").stream()
                 .filter(name -> name.matches(NAME) && number(name) > afterHistory)
                 .sorted()
                 .map(storage::resolve)
+                .filter(archive -> withDrills || !DrillMark.isIn(archive))
                 .toList();
     }
 

@@ -45,6 +45,7 @@ public final class HostFolder {
         if (names.stream().anyMatch(name -> folder.member(name).role() != Role.GATEWAY)) {
             files.add(folder.credentialFile("archive"));
             files.add(folder.credentialFile(InheritanceFile.NAME));
+            files.add(DrillMark.fileIn(folder));
         }
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
         // A spare's machine may come to run a funds member.

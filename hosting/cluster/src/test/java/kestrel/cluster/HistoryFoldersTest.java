@@ -18,4 +18,16 @@ class HistoryFoldersTest {
         assertThat(HistoryFolders.meant(storage, History.UNKNOWN)).isEqualTo(storage);
         assertThat(HistoryFolders.meant(storage, 7)).isEqualTo(storage.resolve("history-7"));
     }
+
+    @Test
+    void aDrillIsNoSuccessorAndIsMeantOnlyOnStorageOfItsOwn(@TempDir Path storage) throws IOException {
+        Path drill = storage.resolve("history-9");
+        Files.createDirectories(drill.resolve("funds-0"));
+        Files.createFile(drill.resolve("drill"));
+        assertThat(HistoryFolders.meant(storage, History.UNKNOWN)).isEqualTo(drill);
+
+        Files.createDirectories(storage.resolve("history-7/funds-0"));
+        assertThat(HistoryFolders.meant(storage, History.UNKNOWN)).isEqualTo(storage.resolve("history-7"));
+        assertThat(HistoryFolders.after(storage)).containsExactly(storage.resolve("history-7"));
+    }
 }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.DrillMark;
 import kestrel.cluster.HeirDisk;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
@@ -87,6 +88,7 @@ public final class Caretaker {
     }
 
     private void inherit() {
+        DrillMark.keepInArchive(folder);
         ArchivePlace place = new ArchivePlace(folder);
         if (place.openAsOwner() instanceof HeirDisk heir) {
             for (String pending : heir.pendingFolders()) {

@@ -1,0 +1,45 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import kestrel.runtime.FolderDisk;
+
+/** Says that a restored venue is a rehearsal, in its folder and in its archive, which may lie on the real venue's storage. */
+public final class DrillMark {
+    private static final String IN_ARCHIVE = "drill";
+
+    private DrillMark() {}
+
+    /** For a folder that has just been restored. */
+    public static void set(ClusterFolder folder) {
+        try {
+            DurableFiles.write(fileIn(folder), "", DurableFiles.PRIVATE);
+        } catch (IOException e) {
+            throw CommandException.cannot("write", fileIn(folder), e);
+        }
+        DurableFiles.syncTree(folder.path().resolve(ClusterFolder.CREDENTIALS));
+        keepInArchive(folder);
+    }
+
+    /** Storage that is mounted later hides what the restore wrote. */
+    public static void keepInArchive(ClusterFolder folder) {
+        Path archive = folder.archiveDir();
+        if (Files.exists(fileIn(folder)) && !isIn(archive)) {
+            FolderDisk disk = new FolderDisk(archive);
+            disk.create(IN_ARCHIVE).close();
+            disk.syncFolder("");
+        }
+    }
+
+    static boolean isIn(Path archive) {
+        return Files.exists(archive.resolve(IN_ARCHIVE));
+    }
+
+    /** It names the history, since a restored folder that is copied over an old one keeps that one's files. */
+    static Path fileIn(ClusterFolder folder) {
+        return folder.path()
+                .resolve(ClusterFolder.CREDENTIALS)
+                .resolve("drill-" + folder.file().history());
+    }
+}

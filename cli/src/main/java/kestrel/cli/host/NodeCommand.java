@@ -22,9 +22,11 @@ import kestrel.metrics.MetricsPort;
 import kestrel.metrics.Monitor;
 import kestrel.node.Node;
 import kestrel.operations.Caretaker;
+import kestrel.operations.StoredStates;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
+import kestrel.protocol.Encoder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
 import picocli.CommandLine.Command;
@@ -87,6 +89,13 @@ public final class NodeCommand implements Runnable {
                 loop::note);
         if (role != Role.GATEWAY) {
             caretaker.start();
+            node.onStoredStatesAudit(answer -> Thread.ofPlatform()
+                    .name("audit")
+                    .daemon()
+                    .start(() -> {
+                        Encoder found = StoredStates.answer(folder);
+                        loop.post(() -> answer.accept(found));
+                    }));
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {

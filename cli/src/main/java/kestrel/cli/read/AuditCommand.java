@@ -1,19 +1,14 @@
 package kestrel.cli.read;
 
-import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import kestrel.audit.Audit;
 import kestrel.audit.AuditReport;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.PeriodOptions;
-import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.Progress;
-import kestrel.log.Folder;
-import kestrel.operations.ArchivedBackups;
-import kestrel.operations.CheckpointCheck;
+import kestrel.operations.StoredStates;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
@@ -78,19 +73,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     /** Only once the rest has passed, which shows that the archive does not hang. */
     private static AuditReport withBackups(AuditReport report, ClusterFolder folder) {
-        try {
-            return report.passed()
-                    ? report.withViolations(ArchivedBackups.damaged(folder))
-                            .withViolations(CheckpointCheck.damaged(new Folder(
-                                    new ArchivePlace(folder).open(),
-                                    "",
-                                    folder.file().id())))
-                    : report;
-        } catch (UncheckedIOException e) {
-            Progress.say(
-                    "the backups and checkpoints are not checked, since this host cannot read them: " + e.getMessage());
-            return report;
-        }
+        return report.passed() ? StoredStates.addTo(report, folder) : report;
     }
 
     private static void print(AuditReport report) {

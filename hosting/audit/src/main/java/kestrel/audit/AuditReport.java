@@ -42,10 +42,18 @@ public record AuditReport(
     }
 
     public AuditReport withViolations(List<String> more) {
+        return with(more, List.of());
+    }
+
+    public AuditReport withUnchecked(String sentence) {
+        return with(List.of(), List.of(sentence));
+    }
+
+    private AuditReport with(List<String> more, List<String> moreUnchecked) {
         return new AuditReport(
                 violationCount + more.size(),
                 Stream.concat(violations.stream(), more.stream()).toList(),
-                unchecked,
+                Stream.concat(unchecked.stream(), moreUnchecked.stream()).toList(),
                 doubtful,
                 reviewed,
                 copies,

@@ -152,6 +152,11 @@ public final class Node implements Agent {
         MemberReplacement.serve(mesh, leaders, starter);
     }
 
+    /** Has audits of the archive's backups and checkpoints answered. The answer must be given on the loop's thread. */
+    public void onStoredStatesAudit(Consumer<Consumer<Encoder>> auditor) {
+        mesh.onCall(MessageType.VERIFY_STORED_STATES, (_, answer) -> auditor.accept(answer));
+    }
+
     /** See {@link Leaders#onActive}. */
     public void onActive(Consumer<Rulebook> listener) {
         leaders.onActive(listener);

@@ -87,7 +87,7 @@ public final class FundsMachine implements ReplicatedMachine {
         return state;
     }
 
-    /** Has each later {@link #apply} tell of what its batch accepted from a revoked key. */
+    /** Has each later {@link #apply} tell of what its batch accepted from a revoked key, for a frozen account or on a closed pair. */
     public void checkRevocations(Consumer<String> violations) {
         replayer.check(new RevocationCheck(state, violations));
     }

@@ -286,7 +286,7 @@ final class Replayer {
     private void transfer(int batch, long account, int asset, long units) {
         state.transfer(batch, account, asset, units);
         if (revocations != null) {
-            revocations.onTransfer(batch, account);
+            revocations.onTransfer(batch, account, units);
         }
     }
 

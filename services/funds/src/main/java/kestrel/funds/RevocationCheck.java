@@ -5,11 +5,13 @@ import java.util.function.Consumer;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
+import kestrel.protocol.Words;
 import kestrel.protocol.funds.Envelope;
 import org.agrona.collections.Long2LongHashMap;
 
-/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked. */
+/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, a frozen account or a closed pair. */
 final class RevocationCheck {
     private final FundsState state;
     private final Consumer<String> violations;
@@ -28,6 +30,14 @@ final class RevocationCheck {
                 report(keyTag, "request " + request.clientOrderId + " of account " + request.account);
             }
         }
+        if (request.isPriced() || request.placesLevels()) {
+            PairState pair = state.listing().pairs().get(request.pair).state();
+            if (state.restrictions.isFrozen(request.account)) {
+                reportStop(request, "it was frozen");
+            } else if (pair == PairState.HALTED || pair == PairState.CANCEL_ONLY) {
+                reportStop(request, "its pair was " + Words.of(pair));
+            }
+        }
     }
 
     void onMassCancel(int session) {
@@ -40,10 +50,18 @@ final class RevocationCheck {
         senders.put(batch, Envelope.keyTagOf(keyId));
     }
 
-    void onTransfer(int batch, long account) {
+    void onTransfer(int batch, long account, long units) {
+        if (units < 0 && state.restrictions.isFrozen(account)) {
+            violations.accept("account " + account + " withdrew while it was frozen");
+        }
         if (senders.containsKey(batch) && state.restrictions.isRevoked(senders.get(batch))) {
             report(senders.get(batch), "a transfer of account " + account);
         }
+    }
+
+    private void reportStop(Request request, String stop) {
+        violations.accept(
+                "request " + request.clientOrderId + " of account " + request.account + " was accepted while " + stop);
     }
 
     private void report(long keyTag, String what) {

@@ -9,6 +9,7 @@ import java.util.List;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Key;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Transfer;
@@ -17,8 +18,12 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What waits in funds when its key is revoked. */
 class RevocationTest extends Story {
@@ -119,6 +124,27 @@ class RevocationTest extends Story {
                         "request 1 of account 1 was accepted after the revocation of its key, desk",
                         "a transfer of account 1 was accepted after the revocation of its key, desk",
                         "a mass cancel was accepted after the revocation of its key, desk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theAuditAlsoNamesAnOrderThatWasAcceptedJustAfterAFreezeOrAHalt(boolean freezes) {
+        FundsState state = group.machine().state();
+        Recorder careless =
+                new Recorder(state, group, new OrderFinder(state, new Waiters(0)), new Barriers(state, group));
+        client.ask(new Call.Operate(
+                2, 2, freezes ? new SetFrozen(ANN, true) : new SetPairState(BTC_USD, PairState.HALTED)));
+        Request order = buy(1, BTC_USD, 1, 1);
+        order.session = desk.shortSession;
+        order.number = 1;
+        order.locked = 1;
+
+        careless.accept(order, state.subjectOf(order));
+        venue.run();
+
+        assertThat(violations)
+                .containsExactly("request 1 of account 1 was accepted while "
+                        + (freezes ? "it was frozen" : "its pair was halted"));
     }
 
     /** Only the leader runs, so what waits for results goes on waiting. */

@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.cluster.ClusterFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ServiceNames;
@@ -108,7 +108,8 @@ class WholeCopiesTest {
             cluster.succeed("up");
 
             cluster.succeed("backup", "--to=" + dir.resolve("backup"));
-            Invocation restore = Invocation.of("restore", "--drill", "--from=" + dir.resolve("backup"), "--dir=" + dir.resolve("new"));
+            Invocation restore = Invocation.of(
+                    "restore", "--drill", "--from=" + dir.resolve("backup"), "--dir=" + dir.resolve("new"));
 
             assertThat(restore.err()).contains("the ledger had a gap");
             assertThat(restore.code()).isZero();
@@ -116,6 +117,24 @@ class WholeCopiesTest {
             for (Path kept : List.of(old.get(1), old.get(3))) {
                 assertThat(restored.resolve(kept.getFileName())).hasSameBinaryContentAs(kept);
             }
+        }
+    }
+
+    @Test
+    void anAuditFindsADamagedBackupThatItsOwnHostCannotSee(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir.resolve("k"))) {
+            cluster.succeed("pack", "127.0.0.1", "--to=" + dir.resolve("desk"));
+            cluster.upAndFund();
+            cluster.succeed("backup");
+            assertThat(Invocation.in(dir.resolve("desk"), "audit").code()).isZero();
+
+            Path backup =
+                    files(cluster.folder.archiveDir().resolve("backups"), "").getFirst();
+            Files.write(backup.resolve("manifest"), new byte[100]);
+
+            Invocation audit = Invocation.in(dir.resolve("desk"), "audit");
+            assertThat(audit.err()).contains("cannot be restored");
+            assertThat(audit.code()).isOne();
         }
     }
 

@@ -148,5 +148,7 @@ public enum MessageType {
     /** To the first partition's leader: the old cluster has had its notice, and the time to see it. */
     OLD_CLUSTER_ENDED,
     /** Tells a funds member of backups in its site's archives. The answer says whether it has them on its disk. */
-    PIN_BACKUPS
+    PIN_BACKUPS,
+    /** Asks a process to read the backups and checkpoints in its archive. */
+    VERIFY_STORED_STATES
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The command read them itself. A failure was only a line on stderr, and an empty folder passed for an archive with no backups.
 
-**Fix.** A failed read is `not_checked`. For each host whose archive the command does not see, a twin's process there reads the backups and checkpoints (`StoredStates`).
+**Fix.** A failed read is `not_checked`, also that of a manifest, which passed for damage. For each host whose archive the command does not see, a twin's process there reads the backups and checkpoints (`StoredStates`).
 
 **Test.** `WholeCopiesTest.anAuditFindsADamagedBackupThatItsOwnHostCannotSee`.
 

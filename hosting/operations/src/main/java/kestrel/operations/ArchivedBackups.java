@@ -159,6 +159,7 @@ public final class ArchivedBackups {
         shelf.unreadable(finished).stream()
                 .filter(path -> latest.size() < BackupPins.KEPT
                         || path.compareTo(latest.getLast().path()) > 0)
+                .filter(path -> shelf.manifest(path).isEmpty())
                 .forEach(path -> damage.put(path, BAD_MANIFEST));
         latest.forEach(item ->
                 inFolder(place, shelf, item, BackupCheck::damage).ifPresent(why -> damage.put(item.path(), why)));

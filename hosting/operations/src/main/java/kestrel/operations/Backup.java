@@ -214,6 +214,7 @@ public final class Backup {
             FolderEdits.saveWithoutKeys(site.folder, members, path);
         }
         FolderEdits.requireRestorable(FolderEdits.saved(path), archive == null);
+        new BackupSettings(path, root).seal();
         DurableFiles.syncTree(path);
         Manifest manifest = new Manifest(stamp, wholeStamp, List.copyOf(parts), archive != null);
         BackupCheck.requireFit(root, manifest);

@@ -55,6 +55,7 @@ final class BackupCheck {
             progress.update(manifest.parts().indexOf(part));
         }
         new BackedUpLedger(saved, root).requireIntact();
+        new BackupSettings(saved, root).requireIntact();
         requireFit(root, manifest);
     }
 

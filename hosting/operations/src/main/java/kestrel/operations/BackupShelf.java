@@ -170,13 +170,17 @@ final class BackupShelf {
         return archive.exists(path + "/" + Manifest.FILE);
     }
 
+    /** Empty if it is damaged. Throws if it cannot be fetched, which says nothing of it. */
+    Optional<Manifest> manifest(String path) {
+        return Manifest.find(new Folder(archive, path, RecordFile.clusterId(archive, path + "/" + Manifest.FILE)));
+    }
+
     private Optional<Item> read(String path) {
         if (!hasManifest(path)) {
             return Optional.empty();
         }
         try {
-            Folder root = new Folder(archive, path, RecordFile.clusterId(archive, path + "/" + Manifest.FILE));
-            return Manifest.find(root).map(manifest -> new Item(path, manifest));
+            return manifest(path).map(manifest -> new Item(path, manifest));
         } catch (UncheckedIOException e) {
             if (archive.canChangeFiles() && hasManifest(path)) {
                 throw e;

@@ -117,6 +117,10 @@ class BackupTest {
         String text = Files.readString(saved);
         Files.writeString(
                 saved, text + text.substring(text.lastIndexOf("[[process]]")).replace("gateway-1", "gateway-2"));
+        assertThat(Invocation.of("restore", "--from=" + files.resolve("saved")).err())
+                .contains("saved-cluster.toml is damaged");
+        // Its backups had no checksums.
+        Files.delete(files.resolve("saved/checksums"));
         try (TestCluster restored = restore("saved", "restored")) {
             assertThat(restored.folder.names()).contains("gateway-1").doesNotContain("gateway-2");
         }

@@ -426,12 +426,17 @@ final class Session implements SessionContext, Inbound.Listener {
             turnAway(SHORT_OF_MEMORY);
         } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
             fresh.prepare(copy, takeOver);
-        } else if (!copy.isNew() && !SameAccounts.isSpelledAlike(copy.accounts(), logon.accounts())) {
-            // For the same slices, the connection that has the session makes room by going.
+        } else if (!copy.isNew() && mayLackRoom(copy)) {
             fresh.findRoom(takeOver);
         } else {
             takeOver.run();
         }
+    }
+
+    /** For the same slices, the connection that has the session makes room by going. But a rival may be waiting for its modulus. */
+    private boolean mayLackRoom(MessageStore copy) {
+        return !SameAccounts.isSpelledAlike(copy.accounts(), logon.accounts())
+                || logon.accounts().moduli().stream().anyMatch(modulus -> modulus > 1);
     }
 
     /** The Logon's number was right when it was judged, and stands although the other connection may have used it since. */

@@ -140,6 +140,24 @@ class FixTakeoverTest extends FixScene {
         }
     }
 
+    /** Only the holder's gateway has room, and a rival asks for it while that is out of the Logon's reach. */
+    @Test
+    void aLogonWithTheHoldersOwnTermsKeepsItsRoom() {
+        firm("CROWD").logOn(0, withModuli(2, 15));
+        firm("THRONG").logOn(1, withModuli(2, 16));
+        ScriptedFirm holder = firm("HOLDER").logOn(0, withModuli(17, 17));
+        firm("RIVAL").dial(0, withModuli(18, 18));
+        world.network().cut(gateway(1).host, gateway(0).host);
+
+        ScriptedFirm standby = holder.standby().dial(1, "|141=Y" + withModuli(17, 17));
+        run(100);
+        holder.send("35=1|112=busy");
+        run(1000);
+        world.network().healAll();
+
+        standby.expect("35=A");
+    }
+
     private static String withModuli(int first, int last) {
         return IntStream.rangeClosed(first, last)
                 .mapToObj(each -> "1-40%" + each + "=1")

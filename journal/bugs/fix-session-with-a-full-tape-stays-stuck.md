@@ -20,7 +20,7 @@ the key could add. A table may grow to a third of that. Beyond it a trading sess
 
 **Cost.** With that budget, a session now holds about 20,000 such orders. The default budget leaves the limit of 368,000. The end of a plain order without a row or fills lacks `OrderQty` and `Price`.
 
-**What is left.** Room is not reserved. If a key's later sessions take what an earlier one needs, that one waits until their orders have ended. A budget too small for one entry's reports still stops a session,
+**What is left.** Room has [since been reserved](later-fix-sessions-stalled-an-earlier-one.md). A budget too small for one entry's reports still stops a session,
 and a tape that 0.5.0 filled needs a larger budget.
 
 **Tests.** `FixBudgetTest.aSessionTakesNoMoreOrdersThanItCanReportTheEndsOf` and `aDropCopyReportsMoreOrdersThanItHasRoomToFollow`.

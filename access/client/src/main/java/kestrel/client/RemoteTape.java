@@ -128,10 +128,10 @@ public final class RemoteTape {
 
     /** See {@link TapeCall.Append}. The bytes must stay as they are until it completes. */
     public CompletableFuture<TapeReply.Appended> append(
-            long position, Decoder bytes, boolean seal, long start, boolean idle) {
+            long position, Decoder bytes, boolean seal, long start, boolean idle, long neededBytes) {
         return calls.make(
                 partition,
-                id -> new TapeCall.Append(id, name, opened.generation(), position, seal, start, idle, bytes),
+                id -> new TapeCall.Append(id, name, opened.generation(), position, seal, start, idle, neededBytes, bytes),
                 TapeReply.Appended.class);
     }
 }

@@ -84,8 +84,8 @@ final class OrderTable {
     /** A tape shrinks only once the table has been written again, after the last restatement and as many other records. */
     private static final int TAPE_TIMES = 3;
 
-    /** A session may always have this much, which is a few hundred orders. */
-    private static final int LEAST_ROOM_BYTES = 64 << 10;
+    /** For the messages that a session keeps, and leaves unconfirmed, when room is at its shortest. */
+    private static final int LEAST_MESSAGE_BYTES = 48 << 10;
 
     record Id(long account, long order) {}
 
@@ -120,7 +120,13 @@ final class OrderTable {
 
     /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        return TAPE_TIMES * tapeBytes() < Math.max(LEAST_ROOM_BYTES, tape.roomBytes());
+        return TAPE_TIMES * tapeBytes() < tape.roomBytes();
+    }
+
+    /** How long the tape may have to become for that. */
+    long neededBytes() {
+        long ofTable = TAPE_TIMES * tapeBytes();
+        return ofTable + Math.min(ofTable, LEAST_MESSAGE_BYTES);
     }
 
     /** About the most that a restatement takes. */

@@ -63,6 +63,7 @@ final class Tape {
     /** The end of the last block that has left with the carrier. */
     private long carried;
 
+    private long neededBytes;
     private int recordAt;
     private TapeReply.@Nullable Appended latest;
 
@@ -232,8 +233,9 @@ final class Tape {
         start = position;
     }
 
-    /** Starts to write a block. Funds may drop the tape of an idle session when it needs the room. */
-    void seal(boolean idle) {
+    /** Starts to write a block. See {@link TapeCall.Append}. */
+    void seal(boolean idle, long needed) {
+        neededBytes = needed;
         if (start > base && start <= durable) {
             int kept = (int) length();
             System.arraycopy(bytes.array(), (int) (start - base), bytes.array(), 0, kept);
@@ -272,7 +274,7 @@ final class Tape {
         findBytes(piece);
         TapeCarrier bearer = carrier == null || carrier.hasStopped() ? null : carrier;
         var call = (bearer == null ? remote : bearer.tape())
-                .append(piece.from, piece.bytes, piece.endsBlock, piece.start, piece.idle)
+                .append(piece.from, piece.bytes, piece.endsBlock, piece.start, piece.idle, neededBytes)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> first && (bearer == null || !bearer.hasStopped())
                         ? CompletableFuture.failedFuture(failure)

@@ -160,7 +160,9 @@ enum Change {
     /** The key that opens one of the last accounts for which there is room. */
     ACCOUNT_CHARGED(1),
     /** The key whose deposit or order may open one of the last balances, the account, the asset. */
-    BALANCE_CHARGED(3);
+    BALANCE_CHARGED(3),
+    /** Tape, the length up to which room is kept for it. */
+    TAPE_CLAIMED(2);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -324,6 +324,11 @@ public final class Recorder {
         state.tapes.noteUse(tape, micros, idle);
     }
 
+    public void claimForTape(int tape, long bytes) {
+        Change.TAPE_CLAIMED.start(body).varint(tape).varint(bytes);
+        state.tapes.setClaim(tape, bytes);
+    }
+
     public void evictTape(int tape) {
         Change.TAPE_EVICTED.start(body).varint(tape);
         state.tapes.evict(tape);

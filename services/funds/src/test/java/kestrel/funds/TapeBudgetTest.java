@@ -56,7 +56,7 @@ class TapeBudgetTest extends Story {
         Decoder piece = Decoder.of(new byte[PIECE_BYTES]);
         long end = start;
         while (end < BUDGET_BYTES
-                && from.ask(new TapeCall.Append(1, 1, WRITER, end, true, 0, false, piece))
+                && from.ask(new TapeCall.Append(1, 1, WRITER, end, true, 0, false, 0, piece))
                         instanceof TapeReply.Appended appended) {
             assertThat(appended.tight() || end <= group.diskBudgetBytes / 12 / 4 / 2)
                     .isTrue();

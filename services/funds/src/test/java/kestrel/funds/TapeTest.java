@@ -102,7 +102,7 @@ class TapeTest extends Story {
         assertThat(other.ask(new TapeCall.Read(1, NAME, 11, 8))).isEqualTo(STALE);
         assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)), 11, 0, 0);
         assertThat(withoutWindow(other.ask(
-                        new TapeCall.Append(1, NAME, 11, 0, true, 0, false, new Decoder().wrap(bytes, 0, 64)))))
+                        new TapeCall.Append(1, NAME, 11, 0, true, 0, false, 0, new Decoder().wrap(bytes, 0, 64)))))
                 .isEqualTo(APPENDED);
     }
 
@@ -171,7 +171,7 @@ class TapeTest extends Story {
     /** Returns whether there was room for it. */
     private boolean session(long name, int length, boolean idle) {
         client.ask(new TapeCall.Open(1, name, 11, pass(), 0));
-        return client.ask(new TapeCall.Append(1, name, 11, 0, true, 0, idle, new Decoder().wrap(bytes, 0, length)))
+        return client.ask(new TapeCall.Append(1, name, 11, 0, true, 0, idle, 0, new Decoder().wrap(bytes, 0, length)))
                 instanceof TapeReply.Appended;
     }
 
@@ -181,7 +181,7 @@ class TapeTest extends Story {
         group.pressure = Reason.DISK_FULL;
         Decoder piece = new Decoder().wrap(bytes, 0, 1 << 14);
         long end = 0;
-        while (client.ask(new TapeCall.Append(1, NAME, 11, end, true, end, false, piece))
+        while (client.ask(new TapeCall.Append(1, NAME, 11, end, true, end, false, 0, piece))
                 instanceof TapeReply.Appended) {
             end += piece.remaining();
         }
@@ -189,7 +189,7 @@ class TapeTest extends Story {
 
         FakeClient other = new FakeClient(venue, 0, new Key("other", "", Key.Access.READ, 1, 1), 1);
         assertOpened(other.ask(new TapeCall.Open(1, NAME, 11, pass(), 0)), 11, 0, 0);
-        assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, piece)))
+        assertThat(other.ask(new TapeCall.Append(1, NAME, 11, 0, true, 0, false, 0, piece)))
                 .isInstanceOf(TapeReply.Appended.class);
     }
 
@@ -226,7 +226,7 @@ class TapeTest extends Story {
 
     private Reply append(long generation, int from, int to, boolean seal, long start) {
         Decoder piece = new Decoder().wrap(bytes, from, to - from);
-        return withoutWindow(client.ask(new TapeCall.Append(1, NAME, generation, from, seal, start, false, piece)));
+        return withoutWindow(client.ask(new TapeCall.Append(1, NAME, generation, from, seal, start, false, 0, piece)));
     }
 
     private static Reply withoutWindow(Reply reply) {

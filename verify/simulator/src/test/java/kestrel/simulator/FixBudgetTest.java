@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -103,6 +104,21 @@ class FixBudgetTest extends FixScene {
     }
 
     @Test
+    void laterSessionsOfItsKeyLeaveItThatRoom() {
+        List<String> placed = fill(ann, 1);
+        for (int account = 10; account < 30; account++) {
+            ScriptedFirm later = firm("F" + account).dial(0, "|9002=" + account);
+            if (ScriptedFirm.has(later.next(), "35=A")) {
+                fill(later, account);
+            }
+        }
+
+        placed.forEach(id -> ann.send(cancel("c" + nextId++, id, 1)));
+
+        assertThat(ann.sync()).hasSameSizeAs(placed).allMatch(each -> ScriptedFirm.has(each, "150=4"));
+    }
+
+    @Test
     void aDropCopyReportsMoreOrdersThanItHasRoomToFollow() {
         ScriptedFirm copy = dropCopy().logOn(0, "|9002=3");
         List<Request[]> batches = Stream.generate(() -> orders(3, 0, TimeInForce.GTC, BATCH))
@@ -118,6 +134,20 @@ class FixBudgetTest extends FixScene {
                     .toArray(Request[]::new));
             assertThat(copy.sync()).hasSize(BATCH).allMatch(each -> ScriptedFirm.has(each, "150=4|14=0|151=0"));
         }
+    }
+
+    /** Returns the orders that rest once one has been turned down. */
+    private List<String> fill(ScriptedFirm firm, long account) {
+        List<String> placed = new ArrayList<>();
+        for (int sent = 0; sent == placed.size(); ) {
+            for (int i = 0; i < 20; i++, sent++) {
+                firm.send(buy("%048d".formatted(nextId++).replace('0', 'x'), account, 1, 1));
+            }
+            firm.sync().stream()
+                    .filter(each -> ScriptedFirm.has(each, "150=0"))
+                    .forEach(each -> placed.add(each.getOrDefault(11, "")));
+        }
+        return placed;
     }
 
     private Request[] orders(long account, int pair, TimeInForce tif, int count) {

@@ -58,6 +58,7 @@ public sealed interface TapeCall extends Call {
      *
      * @param seal whether the tape is whole after these bytes. Only then is it trimmed, to {@code start}
      * @param idle whether the session has ended with nothing open, so that the tape may go when room is short
+     * @param neededBytes how long the tape may have to become before it can shrink. Funds keeps that much for it, if it has it
      * @param bytes a view that is never consumed
      */
     record Append(
@@ -67,8 +68,7 @@ public sealed interface TapeCall extends Call {
             long position,
             boolean seal,
             long start,
-            boolean idle,
-            Decoder bytes)
+            boolean idle, long neededBytes, Decoder bytes)
             implements TapeCall {
         static final int TYPE = 50;
 
@@ -79,7 +79,7 @@ public sealed interface TapeCall extends Call {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).i64(name).varint(generation).varint(position);
-            out.flag(seal).varint(start).flag(idle).varint(bytes.remaining());
+            out.flag(seal).varint(start).flag(idle).varint(neededBytes).varint(bytes.remaining());
             out.raw(bytes.array(), bytes.offset(), bytes.remaining());
         }
 
@@ -91,11 +91,10 @@ public sealed interface TapeCall extends Call {
                     in.varint(),
                     in.flag(),
                     in.varint(),
-                    in.flag(),
-                    in.blob(new Decoder()));
+                    in.flag(), in.varint(), in.blob(new Decoder()));
             int length = call.bytes.remaining();
             if (length > MAX_PIECE_BYTES
-                    || (call.position | call.start | call.end()) < 0
+                    || (call.position | call.start | call.neededBytes | call.end()) < 0
                     || (call.position | call.start | length) % ALIGNMENT != 0
                     || call.start > call.end()) {
                 throw new MalformedException("an append's size or positions are out of range");

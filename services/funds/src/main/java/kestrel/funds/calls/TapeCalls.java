@@ -1,5 +1,6 @@
 package kestrel.funds.calls;
 
+import java.util.function.LongUnaryOperator;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Comparator;
@@ -44,6 +45,14 @@ public final class TapeCalls {
     private static final long USE_STEP_MICROS = 60_000_000;
     private static final long COUNT_STEP_MICROS = 1_000_000;
 
+    /** Open orders are offered none of this part of the room, so that messages find some. */
+    private static final int COMMON_PART = 4;
+
+    /** But for this much, which is a few hundred orders, while so many more tapes could have the same. */
+    private static final long LEAST_ROOM_BYTES = 64 << 10;
+
+    private static final int LEAST_ROOMS = 16;
+
     private final FundsState state;
     private final Tapes tapes;
     private final LeaderContext context;
@@ -52,10 +61,14 @@ public final class TapeCalls {
     private final TapeBudget budget;
     private final Long2LongHashMap countsByKey = new Long2LongHashMap(0);
     private final Long2LongHashMap bytesByKey = new Long2LongHashMap(0);
+    /** See {@link Tapes#keptBytes}. It counts as taken. */
+    private final Long2LongHashMap keptByKey = new Long2LongHashMap(0);
+
     private final Long2LongHashMap reserveByKey = new Long2LongHashMap(0);
     /** Of the tapes that are out of use, as last counted. */
     private final Long2LongHashMap spareByKey = new Long2LongHashMap(0);
 
+    private long keptBytes;
     private long spareBytes;
     private long countedMicros;
     private long reserveUsedBytes;
@@ -68,25 +81,23 @@ public final class TapeCalls {
         this.context = context;
         this.recorder = recorder;
         this.capacity = capacity;
-        budget = new TapeBudget(context.diskBudgetBytes(), tapes.bytes());
         tapes.slots().forEach(tape -> {
             add(countsByKey, tapes.keyTag(tape), 1);
-            add(bytesByKey, tapes.keyTag(tape), tapes.length(tape));
+            addBytes(tapes.keyTag(tape), tapes.length(tape), tapes.keptBytes(tape));
         });
+        budget = new TapeBudget(context.diskBudgetBytes(), takenBytes());
     }
 
     public Reply answer(Caller caller, TapeCall call) {
         long keyTag = caller.keyTag();
         followKeys();
         int tape = tapes.find(keyTag, call.name());
-        long before = tapes.length(tape);
-        Reply reply = switch (call) {
+        return switch (call) {
             case TapeCall.Open open -> open(caller, tape, open);
             case TapeCall.Read read -> read(tape, read);
             case TapeCall.Append append -> append(tape, append);
         };
-        add(bytesByKey, keyTag, tapes.length(tape) - before);
-        return reply;
+        
     }
 
     public boolean meets(long keyTag, Call.RequireTape need) {
@@ -140,12 +151,33 @@ public final class TapeCalls {
         if (context.micros() - countedMicros >= COUNT_STEP_MICROS) {
             countSpare();
         }
+        long free = Math.max(0, freeBytes(keyTag, tapes.keptBytes(tape), COMMON_PART));
+        return Math.min(tapes.length(tape) + free / 2, claimableBy(keyTag, tape));
+    }
+
+    private long claimableBy(long keyTag, int tape) {
+        long least = Math.clamp(freeBytes(keyTag, takenBy(tape), COMMON_PART) / LEAST_ROOMS, 0, LEAST_ROOM_BYTES);
+        return Math.max(least, freeBytes(keyTag, takenBy(tape), COMMON_PART - 1));
+    }
+
+    /** What the key could add within so many parts of the room, if it had given some back. */
+    private long freeBytes(long keyTag, long givenBack, int parts) {
         long room = capacity.limits().tapeBytes();
-        long keyBytes = bytesByKey.get(keyTag) - spareByKey.get(keyTag);
+        long keySpare = spareByKey.get(keyTag);
+        LongUnaryOperator weigh = taken -> (taken - givenBack) * COMMON_PART / parts;
+        long keyBytes = weigh.applyAsLong(takenByKey(keyTag) - keySpare);
         long free = Math.min(
-                Math.min(room / KEY_PART - keyBytes, room - tapes.bytes() + spareBytes),
-                budget.freeBytes(keyBytes, tapes.bytes() - spareByKey.get(keyTag)));
-        return tapes.length(tape) + Math.max(0, free) / 2;
+                Math.min(room / KEY_PART - keyBytes, room - weigh.applyAsLong(takenBytes() - spareBytes)),
+                budget.freeBytes(keyBytes, weigh.applyAsLong(takenBytes() - keySpare)));
+        return free * parts / COMMON_PART;
+    }
+
+    private void claim(int tape, long neededBytes) {
+        long had = tapes.claim(tape);
+        long granted = neededBytes <= had ? neededBytes : Math.clamp(claimableBy(tapes.keyTag(tape), tape), had, neededBytes);
+        if (granted != had) {
+            recorder.claimForTape(tape, granted);
+        }
     }
 
     private void countSpare() {
@@ -153,8 +185,8 @@ public final class TapeCalls {
         spareByKey.clear();
         spareBytes = 0;
         tapes.slots().filter(this::isOutOfUse).forEach(tape -> {
-            add(spareByKey, tapes.keyTag(tape), tapes.length(tape));
-            spareBytes += tapes.length(tape);
+            add(spareByKey, tapes.keyTag(tape), takenBy(tape));
+            spareBytes += takenBy(tape);
         });
     }
 
@@ -182,24 +214,24 @@ public final class TapeCalls {
                         countsByKey,
                         each -> tapes.keyTag(each) == keyTag)
                 && evictUntil(() -> tapes.size() < MAX_TAPES, countsByKey, _ -> true)
-                && evictUntil(() -> tapes.bytes() < capacity.limits().tapeBytes(), bytesByKey, _ -> true)
-                && makeRoomInBudget(keyTag, NONE, 0);
+                && evictUntil(() -> takenBytes() < capacity.limits().tapeBytes(), bytesByKey, _ -> true)
+                && makeRoomInBudget(keyTag, NONE, LEAST_ROOM_BYTES);
     }
 
     private boolean makeRoomForBytes(int tape, long growth) {
         long keyTag = tapes.keyTag(tape);
         long room = capacity.limits().tapeBytes();
         return evictUntil(
-                        () -> bytesByKey.get(keyTag) + growth <= room / KEY_PART,
+                        () -> takenByKey(keyTag) + growth <= room / KEY_PART,
                         bytesByKey,
                         each -> each != tape && tapes.keyTag(each) == keyTag)
-                && evictUntil(() -> tapes.bytes() + growth <= room, bytesByKey, each -> each != tape)
+                && evictUntil(() -> takenBytes() + growth <= room, bytesByKey, each -> each != tape)
                 && makeRoomInBudget(keyTag, tape, growth);
     }
 
     private boolean makeRoomInBudget(long keyTag, int tape, long growth) {
         return evictUntil(
-                () -> budget.allows(bytesByKey.get(keyTag) + growth, tapes.bytes() + growth),
+                () -> budget.allows(takenByKey(keyTag) + growth, takenBytes() + growth),
                 bytesByKey,
                 each -> each != tape && tapes.keyTag(each) == keyTag);
     }
@@ -211,8 +243,7 @@ public final class TapeCalls {
             if (victim == NONE) {
                 return false;
             }
-            add(countsByKey, tapes.keyTag(victim), -1);
-            add(bytesByKey, tapes.keyTag(victim), -tapes.length(victim));
+            countOut(victim);
             recorder.evictTape(victim);
         }
         return true;
@@ -247,11 +278,15 @@ public final class TapeCalls {
         if (isFenced(tape, call.generation())) {
             return new Reply.Failed(call.callId(), Reason.STALE);
         }
+        long keyBytes = bytesByKey.get(tapes.keyTag(tape));
         if (call.end() > tapes.end(tape)) {
             Reason obstacle = obstacle(tape, call);
             if (obstacle != null) {
                 return new Reply.Failed(call.callId(), obstacle);
             }
+            long before = tapes.length(tape);
+            long keptBefore = tapes.keptBytes(tape);
+            claim(tape, call.neededBytes());
             recorder.appendToTape(tape, call.bytes());
             if (call.seal()) {
                 recorder.sealTape(tape, call.start());
@@ -259,8 +294,8 @@ public final class TapeCalls {
                     recorder.noteTapeUse(tape, context.micros(), call.idle());
                 }
             }
+            addBytes(tapes.keyTag(tape), tapes.length(tape) - before, tapes.keptBytes(tape) - keptBefore);
         }
-        long keyBytes = bytesByKey.get(tapes.keyTag(tape));
         boolean tight =
                 Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
                         || budget.isTight(keyBytes, tapes.bytes());
@@ -273,8 +308,9 @@ public final class TapeCalls {
             return Reason.STALE;
         }
         long length = call.end() - Math.max(tapes.start(tape), call.seal() ? call.start() : 0);
-        long growth = length - tapes.length(tape);
-        boolean full = growth > 0 && (length > TapeCall.MAX_TAPE_BYTES || !makeRoomForBytes(tape, growth));
+        long growth = length - takenBy(tape);
+        boolean full = length > Math.max(tapes.length(tape), TapeCall.MAX_TAPE_BYTES)
+                || (growth > 0 && !makeRoomForBytes(tape, growth));
         return full
                 ? Reason.AT_CAPACITY
                 : pressure(tapes.keyTag(tape), call.bytes().remaining());
@@ -312,11 +348,33 @@ public final class TapeCalls {
         pass = venue.digestOfKeys();
         tapes.slots().forEach(tape -> {
             if (state.restrictions.isRevoked(tapes.keyTag(tape))) {
-                countsByKey.remove(tapes.keyTag(tape));
-                bytesByKey.remove(tapes.keyTag(tape));
+                countOut(tape);
                 recorder.removeTape(tape);
             }
         });
+    }
+
+    private long takenBy(int tape) {
+        return tapes.length(tape) + tapes.keptBytes(tape);
+    }
+
+    private long takenByKey(long keyTag) {
+        return bytesByKey.get(keyTag) + keptByKey.get(keyTag);
+    }
+
+    private long takenBytes() {
+        return tapes.bytes() + keptBytes;
+    }
+
+    private void countOut(int tape) {
+        add(countsByKey, tapes.keyTag(tape), -1);
+        addBytes(tapes.keyTag(tape), -tapes.length(tape), -tapes.keptBytes(tape));
+    }
+
+    private void addBytes(long keyTag, long stored, long kept) {
+        add(bytesByKey, keyTag, stored);
+        add(keptByKey, keyTag, kept);
+        keptBytes += kept;
     }
 
     private static void add(Long2LongHashMap sums, long keyTag, long more) {

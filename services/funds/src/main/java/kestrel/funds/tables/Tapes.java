@@ -33,6 +33,8 @@ public final class Tapes {
     private final LongArray uses;
 
     private final RecordTable keysWithLosses;
+    /** By the tape's slot, the length up to which room is kept for it. */
+    private final LongArray claims;
 
     public Tapes(Memory memory) {
         tapes = memory.newTable(END + 1);
@@ -40,6 +42,7 @@ public final class Tapes {
         lookahead = new Lookahead(blocks);
         uses = memory.addedIn(Rulebook.V0_3).newArray(IDLE + 1);
         keysWithLosses = memory.addedIn(Rulebook.V0_3).newTable(1);
+        claims = memory.addedIn(Rulebook.V0_6_0).newArray();
     }
 
     public int size() {
@@ -80,6 +83,19 @@ public final class Tapes {
 
     public long length(int tape) {
         return end(tape) - start(tape);
+    }
+
+    public long claim(int tape) {
+        return claims.get(tape);
+    }
+
+    public void setClaim(int tape, long bytes) {
+        claims.set(tape, bytes);
+    }
+
+    /** The room that is kept for it beyond its length. */
+    public long keptBytes(int tape) {
+        return Math.max(0, claim(tape) - length(tape));
     }
 
     public long usedMicros(int tape) {
@@ -155,6 +171,9 @@ public final class Tapes {
     public void remove(int tape) {
         removeBlocks(tape, start(tape) / BLOCK_BYTES, Math.ceilDiv(end(tape), BLOCK_BYTES));
         tapes.remove(tape);
+        if (claim(tape) != 0) {
+            setClaim(tape, 0);
+        }
     }
 
     private void removeBlocks(int tape, long first, long limit) {

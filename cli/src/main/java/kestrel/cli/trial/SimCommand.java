@@ -50,6 +50,12 @@ public final class SimCommand implements Runnable {
     @Option(names = "--quotes", description = "Have traders quote ladders too, and set their protection.")
     boolean withQuotes;
 
+    /** It is off so that a seed keeps its story. Use it after a change to quotes or auctions. */
+    @Option(
+            names = "--everything",
+            description = "Quotes and auctions, with halts and changes of breakers. With --fix, MassQuotes and limits by value.")
+    boolean withEverything;
+
     @Option(
             names = "--upgrade-from",
             paramLabel = "LIB",
@@ -75,9 +81,9 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
-        if (withSites && (machines != 0 || withFix || withAuctions || withQuotes || upgradeFrom != null)) {
+        if (withSites && (machines != 0 || withFix || withAuctions || withQuotes || withEverything || upgradeFrom != null)) {
             throw new CommandException(
-                    "--sites does not go with --machines, --fix, --auctions, --quotes or --upgrade-from");
+                    "--sites does not go with --machines, --fix, --auctions, --quotes, --everything or --upgrade-from");
         }
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
@@ -87,7 +93,7 @@ public final class SimCommand implements Runnable {
                     + " runs failed; for a trace, run: kestrel sim --seed "
                     + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
                     + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "") + (withQuotes ? " --quotes" : "")
-                    + (withSites ? " --sites" : "")
+                    + (withEverything ? " --everything" : "") + (withSites ? " --sites" : "")
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
@@ -131,6 +137,9 @@ public final class SimCommand implements Runnable {
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
         if (previous != null) {
             return Run.withUpgrade(oneSeed, machines, withAuctions, previous, trace);
+        }
+        if (withEverything) {
+            return Run.withEverything(oneSeed, machines, withFix, trace);
         }
         if (withQuotes) {
             return Run.withQuotes(oneSeed, machines, withFix, withAuctions, trace);

@@ -1,5 +1,9 @@
 package kestrel.simulator;
 
+import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.operate.SetProtection;
+import kestrel.protocol.Breaker;
+import kestrel.protocol.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -49,6 +53,7 @@ final class Clerk {
     private final Evidence evidence;
     private final RandomGenerator random;
     private final boolean holdsAuctions;
+    private final boolean halts;
     /** What it was told took effect, in order. It does one thing at a time. */
     private final List<Operation> done = new ArrayList<>();
 
@@ -64,8 +69,9 @@ final class Clerk {
             Cluster cluster,
             Treasurer treasurer,
             Evidence evidence,
-            boolean holdsAuctions) {
-        this.holdsAuctions = holdsAuctions;
+            Controls controls) {
+        holdsAuctions = controls.auctions();
+        halts = controls.halts();
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -92,6 +98,7 @@ final class Clerk {
     /** The ledger must hold each of its actions once, however often it was sent, and none that was declined. */
     void requireLogged(List<Operation> inLedger) {
         Set<Operation.Kind> kinds = EnumSet.range(Operation.Kind.ISSUE_KEY, Operation.Kind.REVERSE_TRADE);
+        kinds.addAll(List.of(Operation.Kind.SET_HALTED, Operation.Kind.SET_PROTECTION));
         List<Operation> logged = inLedger.stream()
                 .filter(operation -> kinds.contains(operation.kind()))
                 .toList();
@@ -148,7 +155,36 @@ final class Clerk {
         Operation end =
                 random.nextBoolean() ? open : new WithReference(open, RequestMix.MIDDLE_TICKS + random.nextInt(-6, 7));
         Operation detour = new SetPairState(pair, Dice.pick(random, PairState.KNOWN));
-        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> forAWhile(detour, end)));
+        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> inTurn(interruption(pair), () -> forAWhile(detour, end))));
+    }
+
+    /** The pair has its own breaker again before it can trade. */
+    private List<Operation> interruption(int pair) {
+        if (!halts) {
+            return List.of();
+        }
+        Protection own = cluster.blueprint.listing().pairs().get(pair).protection();
+        Breaker other = random.nextBoolean() ? Protection.NONE.breaker() : new Breaker(1, 60_000, 1);
+        Operation change = new SetProtection(pair, own.with(other));
+        Operation back = new SetProtection(pair, own);
+        Operation halt = new SetHalted(true);
+        Operation open = new SetHalted(false);
+        return Dice.pick(random, List.of(List.of(halt, open), List.of(change, back), List.of(halt, change, open, back)));
+    }
+
+    private void inTurn(List<Operation> operations, Runnable then) {
+        if (operations.isEmpty()) {
+            then.run();
+        } else {
+            require(operations.getFirst(), venue -> {
+                if (operations.getFirst() instanceof SetHalted) {
+                    // To the checker, that sets the state of each pair.
+                    venue.listing().pairs().subList(0, scenario.pairs())
+                            .forEach(pair -> evidence.operating(new SetPairState(pair.id(), pair.state())));
+                }
+                later(() -> inTurn(operations.subList(1, operations.size()), then));
+            });
+        }
     }
 
     private void list(String name) {

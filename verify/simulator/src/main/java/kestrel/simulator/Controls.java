@@ -11,25 +11,30 @@ import kestrel.protocol.Allowance;
  * @param allowance of the traders' key
  * @param auctions whether pairs have breakers that the traffic trips, and an operator holds auctions
  * @param quotes whether traders also quote, and set their protection
+ * @param halts whether the operator halts the venue, and changes breakers, in its auctions
  */
-record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes) {
+record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes, boolean halts) {
     static Controls draw(long seed) {
         SplittableRandom random = new SplittableRandom(Long.reverse(seed));
         boolean used = random.nextInt(4) > 0;
         int rate = used && random.nextInt(4) == 0 ? random.nextInt(30, 200) : 0;
         int openOrders = used && random.nextInt(4) == 0 ? random.nextInt(2, 12) : 0;
-        return new Controls(used, new Allowance(rate, openOrders), random, false, false);
+        return new Controls(used, new Allowance(rate, openOrders), random, false, false, false);
     }
 
     static Controls none() {
-        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false, false);
+        return new Controls(false, Allowance.UNLIMITED, new SplittableRandom(0), false, false, false);
     }
 
     Controls withAuctions() {
-        return new Controls(true, allowance, random, true, quotes);
+        return new Controls(true, allowance, random, true, quotes, halts);
     }
 
     Controls withQuotes() {
-        return new Controls(true, allowance, random, auctions, true);
+        return new Controls(true, allowance, random, auctions, true, halts);
+    }
+
+    Controls withHalts() {
+        return new Controls(true, allowance, random, true, quotes, true);
     }
 }

@@ -77,6 +77,12 @@ final class FixBooks {
         }
     }
 
+    void onQuoteAcknowledgement(Map<Integer, String> message) {
+        String quoteId = message.getOrDefault(117, "");
+        require(!hasAnswerTo(quoteId), "a quote was answered twice", message);
+        ("0".equals(message.get(297)) ? acknowledged : rejected).add(quoteId);
+    }
+
     /** Takes the ledger's trades in order. */
     void require(long stamp, LedgerTrade trade) {
         if (trade.pair >= markets.listing().pairs().size()) {
@@ -89,14 +95,14 @@ final class FixBooks {
                 Fill settled = new Fill(
                         new Trade(markets.pair(trade.pair).name(), trade.tradeSeq),
                         Long.toString(trade.account(side)),
-                        Long.toString(order),
+                        order + (trade.isLevel(side) ? (side == Side.BUY ? ".B." : ".S.") + state.price() : ""),
                         markets.priceText(trade.pair, trade.price),
                         markets.quantityText(trade.pair, trade.quantity),
                         markets.quantityText(trade.pair, state.filled()),
                         markets.quantityText(trade.pair, state.total() - state.filled()),
                         FixEngine.TIME.format(Instant.EPOCH.plus(trade.timeMicros(stamp), ChronoUnit.MICROS)));
                 Fill told = fillsOf(settled).poll();
-                if (!settled.equals(told) || rejected.contains(settled.order)) {
+                if (!settled.equals(told) || rejected.contains(Long.toString(order))) {
                     throw new Failure(name + " was told " + told + " for " + settled + ", or that it was rejected");
                 }
             }
@@ -134,7 +140,7 @@ final class FixBooks {
         unreversedFills.merge(trade, 1, Integer::sum);
         BigDecimal sum = filled.merge(order, new BigDecimal(fill.quantity), BigDecimal::add);
         // Other doors use an id again, which a gap hides, so only the ledger can say what theirs have filled.
-        boolean unique = Long.parseLong(fill.order) >= FixFirms.FIRST_ID;
+        boolean unique = fill.order.contains(".") || Long.parseLong(fill.order) >= FixFirms.FIRST_ID;
         require(!unique || sum.compareTo(new BigDecimal(report.getOrDefault(14, ""))) == 0, "CumQty is wrong", report);
         require(new BigDecimal(report.getOrDefault(6, "")).signum() > 0, "a fill has no AvgPx", report);
     }

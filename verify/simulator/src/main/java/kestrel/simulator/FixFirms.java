@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import kestrel.simworld.World;
 final class FixFirms {
     static final long FIRST_ID = 1_000_000_000;
     static final String MISSED_FILL = "gets a fill from the ledger through FIX";
+    static final String VALUE_TRIP = "loses a ladder to its limit by value";
     static final String TRADE_CANCEL = "gets a trade cancel";
 
     /** The first account may have a timer, which is left to cancel its orders. */
@@ -36,13 +38,15 @@ final class FixFirms {
     private final Markets markets;
     private final Accounts accounts;
     private final RandomGenerator random;
+    private final boolean quotes;
     private final Map<String, Platform> gatewayClocks = new HashMap<>();
     private final List<Firm> firms = new ArrayList<>();
     private long lastId = FIRST_ID;
     private boolean trading;
     private boolean stormy = true;
 
-    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<Seats> seats) {
+    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<Seats> seats, boolean quotes) {
+        this.quotes = quotes;
         this.world = world;
         this.scenario = scenario;
         markets = new Markets(cluster.blueprint.listing());
@@ -157,8 +161,23 @@ final class FixFirms {
 
         private void sendBurst() {
             for (int left = 1 + random.nextInt(4); left > 0 && trading && !isCopy && engine.isLoggedOn(); left--) {
-                engine.send(nextRequest() + "|60=20270101-00:00:00");
+                String quote = quotes && random.nextBoolean() ? nextQuote() : null;
+                engine.send(quote != null ? quote : nextRequest() + "|60=20270101-00:00:00");
             }
+        }
+
+        
+
+        /** Only one session quotes each account and pair, so that a level's id says whose it is. */
+        private @Nullable String nextQuote() {
+            long account = random.nextLong(FIRST_ACCOUNT, scenario.accountsPerTrader() + 1);
+            int pair = random.nextInt(scenario.pairs());
+            if (((account + pair) % 2 == 0) != settings.resends()) {
+                return null;
+            }
+            long id = ++lastId;
+            placed.put(id, new Order(account, id, pair, Long.toString(id)));
+            return QuoteMix.nextOfFix(random, account, id, pair, markets);
         }
 
         private String nextRequest() {
@@ -203,6 +222,12 @@ final class FixFirms {
                     books.onExecutionReport(message);
                     if (text.equals("missed") || text.startsWith("reversed")) {
                         world.note(host.name(), text.equals("missed") ? MISSED_FILL : TRADE_CANCEL);
+                    }
+                }
+                case "b" -> books.onQuoteAcknowledgement(message);
+                case "AI" -> {
+                    if (text.startsWith("value_limit")) {
+                        world.note(host.name(), VALUE_TRIP);
                     }
                 }
                 case "B" -> onNews(message.getOrDefault(148, ""));

@@ -1,5 +1,9 @@
 package kestrel.simulator;
 
+import kestrel.client.Markets;
+import kestrel.protocol.Pair;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderField;
@@ -34,6 +38,32 @@ final class QuoteMix {
             case 28, 29 -> quote.with(OrderField.QUOTE_NUMBER, random.nextLong(1, id + 1));
             default -> quote;
         };
+    }
+
+    /** A MassQuote, which may set either kind of protection, or a QuoteCancel. */
+    static String nextOfFix(RandomGenerator random, long account, long id, int pair, Markets markets) {
+        Pair terms = markets.pair(pair);
+        String head = "|117=" + id + "|1=" + account;
+        Ladder ladder = levels(random).build();
+        List<String> entries = new ArrayList<>();
+        for (Side side : Side.values()) {
+            for (int i = 0; i < ladder.count(side); i++) {
+                entries.add("|299=" + entries.size() + "|55=" + terms.name()
+                        + (side == Side.BUY ? "|132=" : "|133=") + markets.priceText(pair, ladder.price(side, i))
+                        + (side == Side.BUY ? "|134=" : "|135=") + markets.quantityText(pair, ladder.lots(side, i)));
+            }
+        }
+        if (entries.isEmpty() || random.nextInt(12) == 0) {
+            return "35=Z" + head + "|298=1|295=1|55=" + terms.name();
+        }
+        long lots = random.nextLong(1, RequestMix.MOST_LOTS);
+        String window = "|9005=" + random.nextInt(1, 500);
+        String protection = switch (random.nextInt(5)) {
+            case 0 -> "|9004=" + markets.quantityText(pair, 2 * lots) + window;
+            case 1 -> "|9006=" + markets.amountText(terms.quote(), terms.cost(RequestMix.MIDDLE_TICKS, lots)) + window;
+            default -> "";
+        };
+        return "35=i" + head + protection + "|296=1|302=1|304=" + entries.size() + "|295=" + entries.size() + String.join("", entries);
     }
 
     private static Ladder.Builder levels(RandomGenerator random) {

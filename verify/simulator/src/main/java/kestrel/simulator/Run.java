@@ -72,6 +72,7 @@ public final class Run {
     private @Nullable FixFirms fix;
     private @Nullable Onlooker onlooker;
     private final @Nullable Drill drill;
+    private boolean massQuotes;
     private boolean stormless;
     private boolean funded;
 
@@ -146,7 +147,7 @@ public final class Run {
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new Ward(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
-        clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls.auctions());
+        clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
         usesControls = controls.used();
     }
 
@@ -170,6 +171,14 @@ public final class Run {
     public static Result withQuotes(long seed, int machines, boolean withFix, boolean auctions, @Nullable Trace trace) {
         Controls controls = Controls.draw(seed).withQuotes();
         return with(auctions ? controls.withAuctions() : controls, seed, machines, withFix, trace);
+    }
+
+    /** With quotes and auctions, in which the venue halts and breakers change. With FIX, its sessions quote, under limits by value too. */
+    public static Result withEverything(long seed, int machines, boolean withFix, @Nullable Trace trace) {
+        Controls controls = Controls.draw(seed).withHalts();
+        Run run = new Run(seed, machines, withFix ? controls : controls.withQuotes(), Plot.draw(seed, machines), trace);
+        run.massQuotes = withFix;
+        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     private static Result with(Controls controls, long seed, int machines, boolean withFix, @Nullable Trace trace) {
@@ -233,7 +242,7 @@ public final class Run {
 
     private Result playWithFix(Supplier<Seats> seats) {
         evidence.missedReports();
-        fix = new FixFirms(world, scenario, cluster, seats);
+        fix = new FixFirms(world, scenario, cluster, seats, massQuotes);
         storm.include(fix.hosts());
         return play();
     }
@@ -467,6 +476,9 @@ public final class Run {
         fixBooks.forEach(FixBooks::requireNoOthers);
         reckoning.require(balances, treasurer.netDeposits());
         clerk.requireLogged(reckoning.operations);
+        if (massQuotes) {
+            new ValueLimitJudge(cluster.blueprint.listing()).require(cluster.logs, scenario.hasTrueClocks());
+        }
         if (usesControls) {
             checkStatements(reckoning);
         }

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import kestrel.protocol.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,7 +149,7 @@ final class Treasurer {
                     sending--;
                     if (failure == null) {
                         done.accept(result);
-                    } else if (timedOut(failure)) {
+                    } else if (timedOut(failure) || (failure.getCause() instanceof ClientException refusal && refusal.reason() == Reason.VENUE_HALTED)) {
                         sendUntilDecided(batch, done);
                     } else {
                         throw new Failure("a batch of transfers failed", failure);

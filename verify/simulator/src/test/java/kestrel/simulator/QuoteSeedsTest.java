@@ -1,5 +1,7 @@
 package kestrel.simulator;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,5 +28,27 @@ class QuoteSeedsTest {
                 .filteredOn(result -> result.ending() == Result.Ending.CHECKED)
                 .hasSizeGreaterThan(RUNS / 2);
         assertThat(trips).hasValueGreaterThan(RUNS);
+    }
+
+    @Test
+    void soItDoesWithHaltsAndChangesOfBreakersInAuctions() {
+        assertThat(linesOfRuns(false))
+                .anyMatch(line -> line.contains("SetHalted"))
+                .anyMatch(line -> line.contains("SetProtection"));
+    }
+
+    @Test
+    void massQuotesKeepToTheirLimitsByValue() {
+        assertThat(linesOfRuns(true)).anyMatch(line -> line.contains(FixFirms.VALUE_TRIP));
+    }
+
+    private static Queue<String> linesOfRuns(boolean withFix) {
+        Queue<String> lines = new ConcurrentLinkedQueue<>();
+        List<Result> results = LongStream.rangeClosed(1, RUNS / 2)
+                .parallel()
+                .mapToObj(seed -> Run.withEverything(seed, 0, withFix, new Run.Trace(lines::add, false)))
+                .toList();
+        assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());
+        return lines;
     }
 }

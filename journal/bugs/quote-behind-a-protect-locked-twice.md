@@ -13,4 +13,4 @@ The checker allows only the increase again.
 
 **Tests.** `QuoteTest.aQuoteBehindAProtectLocksOnlyItsIncrease` and `itWaitsForNoShardThatCanHaveTradedNothing`.
 
-**Cost.** A round trip to the shard for the quote, and for what its account sends behind it. A MassQuote sends all its protects first, and so waits once. A maker that sends a protect with every quote gets one quote through for each round trip.
+**Cost.** A round trip to the shard for the quote, and for what its account sends behind it. A MassQuote sends all its protects first, and so waits once. The wait has [since been bounded](protected-quotes-jammed-their-account.md).

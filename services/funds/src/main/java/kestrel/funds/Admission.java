@@ -28,7 +28,7 @@ final class Admission {
         NO_EFFECT,
         /** Short of money, or of room for another open order, which results on their way may bring. */
         WAIT_FOR_MONEY,
-        /** Depends on results in another way: it spends all that is available, its id may just have come free, or its ladder's lock. */
+        /** Depends on results in another way: it spends all that is available, or its id may just have come free. */
         WAIT_FOR_RESULTS,
         /**
          * Needs no barrier: a mass cancel, until the account's orders have been found and can be sent, or a taker
@@ -102,6 +102,11 @@ final class Admission {
         return receipts.repeat(request) == Reason.REPEATED;
     }
 
+    /** See {@link QuoteState#isLockInDoubt}. */
+    boolean isLockInDoubt(Request request) {
+        return request.placesLevels() && state.quotes.isLockInDoubt(request.account, state.pair(request.pair));
+    }
+
     /** For a request that has waited since its key's rights were checked. Answers it if they have gone. */
     boolean rejectIfRevoked(Attachment from, Request request) {
         boolean revoked = state.restrictions.isRevoked(from.caller.keyTag());
@@ -164,6 +169,7 @@ final class Admission {
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
     Verdict decide(Attachment from, Request request, boolean pastBarrier) {
         if (!request.isPlain()) {
+            receipts.unmarkIfPullOfRejected(request);
             Reason repeat = receipts.repeat(request);
             if (repeat != null) {
                 return answerDenied(from, request, repeat);

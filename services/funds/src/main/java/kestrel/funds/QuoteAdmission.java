@@ -107,8 +107,6 @@ final class QuoteAdmission {
             return admission.deny(from, quote, Reason.AT_CAPACITY);
         } else if (ladder == NONE && admission.hasTooManyOrders(from, quote)) {
             return failPastBarrier(from, quote, Reason.TOO_MANY_ORDERS, pastBarrier);
-        } else if (!pastBarrier && quotes.isLockInDoubt(ladder, quote.account, pair)) {
-            return Verdict.WAIT_FOR_RESULTS;
         }
         Ladder asked = Ladder.of(quote);
         long forBids = Math.max(0, asked.need(pair, Side.BUY) - quotes.ladders.expectedLock(ladder, Side.BUY));

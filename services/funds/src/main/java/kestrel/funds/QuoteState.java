@@ -56,7 +56,8 @@ final class QuoteState {
     }
 
     /** Whether a protect on its way may be ending a trip that funds has yet to hear of, which would have left nothing locked. */
-    boolean isLockInDoubt(int ladder, long account, Pair pair) {
+    boolean isLockInDoubt(long account, Pair pair) {
+        int ladder = ladders.find(account, pair.id());
         return mayHaveTripped.get(ladder) != 0
                 && ladders.mayStand(ladder)
                 && (quoters.awaitsProtect(quoters.find(account, pair.id()))

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.RequestOptions;
 import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.ReceiptFile;
 import kestrel.funds.tables.ReceiptShares;
@@ -82,6 +83,14 @@ final class RepeatCheck {
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
         return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
+    }
+
+    /** A FIX engine may pull under the id of the quote that was just rejected. The receipt stays that quote's. */
+    void unmarkIfPullOfRejected(Request request) {
+        Receipt receipt = request.isPull() && request.get(OrderField.ID_APART) != 0 ? earlier(request) : null;
+        if (receipt != null && receipt.fate().state() == Fate.State.REJECTED && !isCopy(request, receipt)) {
+            request.with(RequestOptions.NONE);
+        }
     }
 
     /** Whether an earlier copy was rejected as {@code unknown_pair}, and so before its terms were looked at. */
@@ -244,9 +253,7 @@ final class RepeatCheck {
 
     /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
     Reason keepRejection(Throttle key, Request request, Reason reason) {
-        if (request.get(OrderField.ID_APART) != 0 && !request.isRetry()) {
-            return reason;
-        } else if (!hasRoomFor(key, request)) {
+        if (!hasRoomFor(key, request)) {
             return Reason.AT_CAPACITY;
         }
         if (request.options.once()) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A request that waits although it is not short of money also <em>holds</em> all that its account sends,
  *       cancels too, or its whole session if that asked to stay in order. The hold ends early if the wait is on a dead
  *       shard.
+ *   <li>A quote whose lock is in doubt waits for its own shard's answer to the protect before it, unless it is late already.
  *   <li>A queue that several sessions share takes no more orders or replaces once a request has waited in it for longer
  *       than a barrier may take. A session that is alone in it holds up only itself, and is never refused for that.
  * </ul>
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestQueues {
     /** Its release from a hold, its decision, and the turn of a line that may have nothing else. */
     private static final int WORK_PER_REQUEST = 3;
+
+    /** Each wait for a protect takes a round trip, so a line of them would grow without end. A later quote repairs a short lock. */
+    private static final long LATE_QUOTE_NANOS = 20_000_000;
 
     private final Admission admission;
     private final Barriers barriers;
@@ -42,6 +46,8 @@ public final class RequestQueues {
 
     private int waitingCount;
     private long lastSerial;
+    /** How long the request at hand has been held, if it has. */
+    private long heldNanos;
 
     /** What has come behind the requests that nothing may overtake. */
     static final class Hold {
@@ -57,6 +63,7 @@ public final class RequestQueues {
         final Attachment from;
         final Request request;
         final long batch;
+        final long cameNanos;
         final long deadline;
         final long serial;
         /** As it came. A quote that fails while it waits becomes a pull. */
@@ -65,7 +72,8 @@ public final class RequestQueues {
         @Nullable
         Hold hold;
 
-        private Waiting(Attachment from, Request request, long batch, long deadline, long serial) {
+        private Waiting(Attachment from, Request request, long batch, long cameNanos, long deadline, long serial) {
+            this.cameNanos = cameNanos;
             this.serial = serial;
             cancels = request.cancels();
             this.from = from;
@@ -126,6 +134,10 @@ public final class RequestQueues {
     }
 
     private void decideOrQueue(Attachment from, Request request) {
+        if (heldNanos < LATE_QUOTE_NANOS && admission.isLockInDoubt(request)) {
+            enqueue(from, request, from.hold != null);
+            return;
+        }
         Verdict verdict = admission.decide(from, request, false);
         // An account with nothing in flight is past the barrier already.
         if (verdict == Verdict.WAIT_FOR_RESULTS
@@ -174,7 +186,7 @@ public final class RequestQueues {
             cutoffs.clear();
         }
         from.throttle.waitingRequests++;
-        return new Waiting(from, request, barriers.openBatch(), waiters.deadline(), ++lastSerial);
+        return new Waiting(from, request, barriers.openBatch(), waiters.now() - heldNanos, waiters.deadline(), ++lastSerial);
     }
 
     /** False if its sender has gone, if it was answered meanwhile through a second copy, or if it is revoked or cut off. */
@@ -203,7 +215,9 @@ public final class RequestQueues {
             Waiting next = hold.held.remove();
             forget(next);
             if (isUndecided(next)) {
+                heldNanos = waiters.now() - next.cameNanos;
                 onward.accept(next.from, next.request);
+                heldNanos = 0;
             }
         }
         return hold.held.isEmpty();
@@ -231,6 +245,7 @@ public final class RequestQueues {
         private Barriers.@Nullable Barrier barrier;
 
         private Barriers.@Nullable Wait headWait;
+        private Barriers.@Nullable Wait protectWait;
         /** Runs from the last wait for results that ended in time, so that nothing is refused for the line's length. */
         private long deadline;
 
@@ -289,12 +304,25 @@ public final class RequestQueues {
         private boolean clearLine() {
             while (!line.isEmpty()) {
                 Waiting head = line.element();
-                if (!waiters.spend(1) || (isUndecided(head) && !tryDecide(head))) {
+                if (!waiters.spend(1) || (isUndecided(head) && (awaitsProtect(head) || !tryDecide(head)))) {
                     return false;
                 }
                 removeHead();
             }
             return true;
+        }
+
+        private boolean awaitsProtect(Waiting head) {
+            if (!admission.isLockInDoubt(head.request)) {
+                return false;
+            }
+            if (protectWait == null && waiters.now() - head.cameNanos < LATE_QUOTE_NANOS) {
+                protectWait = barriers.current().waitToRead(account, head.request.pair);
+            }
+            return protectWait != null
+                    && !protectWait.isOver()
+                    && !protectWait.isOnDeadShard()
+                    && !waiters.hasPassed(head.deadline);
         }
 
         private boolean tryDecide(Waiting head) {
@@ -340,6 +368,7 @@ public final class RequestQueues {
         private void removeHead() {
             Waiting head = line.remove();
             headWait = null;
+            protectWait = null;
             forget(head);
             endHold(head);
             newOrders.remove((Object) head.request.clientOrderId, head);

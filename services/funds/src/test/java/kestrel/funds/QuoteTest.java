@@ -345,6 +345,41 @@ class QuoteTest extends Story {
     }
 
     @Test
+    void aRunOfProtectedQuotesDoesNotTakeARoundTripEach() {
+        answers(bid(1, 10, 20));
+        long last = 0;
+        for (long id = 2; id < 200; id += 2) {
+            client.send(protect(id));
+            last = client.send(bid(id + 1, 10, 20));
+        }
+
+        for (int turn = 0; turn < 20; turn++) {
+            venue.advanceMillis(5);
+            venue.turn(0);
+            venue.match(0);
+            venue.feedResults(0, 0, Integer.MAX_VALUE);
+        }
+
+        assertThat(client.answer(last)).isEqualTo("locked 0");
+    }
+
+    @Test
+    void aProtectedQuoteDoesNotWaitForAnotherShard() {
+        Ladder levels = Ladder.builder().bid(10, 20).build();
+        answers(new Request().quote(ANN, 1, ETH_USD, levels), buy(2, BTC_USD, 1, 1));
+        group.deadShards.set(0);
+        answers(cancel(3, BTC_USD, 2));
+
+        assertThat(answers(
+                        buy(4, ETH_USD, 1, 1),
+                        new Request().protect(ANN, 5, ETH_USD, 3, 1000),
+                        new Request().quote(ANN, 6, ETH_USD, levels),
+                        cancel(7, ETH_USD, 4)))
+                .containsExactly("locked 1", "locked 0", "locked 0", "locked 0");
+        group.deadShards.clear();
+    }
+
+    @Test
     void aFixQuoteHasAReceiptOnEachPairAndLeavesItsIdToALaterOrder() {
         RequestOptions once = RequestOptions.NONE.withOnce();
         Request other =

@@ -113,6 +113,16 @@ class FixLaddersTest extends FixScene {
     }
 
     @Test
+    void theCopyOfARejectedQuoteIsRejectedToo() {
+        ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));
+        ann.send(quote(1, 1, 10)).sync();
+        ask(client -> client.operate(new SetPairState(0, PairState.OPEN)));
+
+        assertThat(ann.send(quote(1, 1, 10).replace("35=i", "35=i|97=Y")).sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=b|297=5|58=pair_cancel_only*"));
+    }
+
+    @Test
     void aPullMayHaveTheIdOfARejectedQuote() {
         ann.send(quote(1, 1, 10)).sync();
         ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));

@@ -131,7 +131,8 @@ public final class RemoteTape {
             long position, Decoder bytes, boolean seal, long start, boolean idle, long neededBytes) {
         return calls.make(
                 partition,
-                id -> new TapeCall.Append(id, name, opened.generation(), position, seal, start, idle, neededBytes, bytes),
+                id -> new TapeCall.Append(
+                        id, name, opened.generation(), position, seal, start, idle, neededBytes, bytes),
                 TapeReply.Appended.class);
     }
 }

@@ -88,7 +88,8 @@ final class QuoteEntry {
 
     /** @param first the fate of an earlier request with the part's id, which stands in for a denial */
     void onAnswer(Request answered, @Nullable Reason denial, Fate first, QuotedPairs quoted) {
-        boolean isRepeat = first.state() != Fate.State.UNKNOWN && (first.reason() == null || denial != Reason.DUPLICATE_ID);
+        boolean isRepeat =
+                first.state() != Fate.State.UNKNOWN && (first.reason() == null || denial != Reason.DUPLICATE_ID);
         for (int i = unanswered.nextSetBit(0); i >= 0; i = unanswered.nextSetBit(i + 1)) {
             Request request = parts.get(i).request();
             if (request.pair == answered.pair && request.action == answered.action) {

@@ -53,7 +53,8 @@ public final class SimCommand implements Runnable {
     /** It is off so that a seed keeps its story. Use it after a change to quotes or auctions. */
     @Option(
             names = "--everything",
-            description = "Quotes and auctions, with halts and changes of breakers. With --fix, MassQuotes and limits by value.")
+            description =
+                    "Quotes and auctions, with halts and changes of breakers. With --fix, MassQuotes and limits by value.")
     boolean withEverything;
 
     @Option(
@@ -81,7 +82,8 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
-        if (withSites && (machines != 0 || withFix || withAuctions || withQuotes || withEverything || upgradeFrom != null)) {
+        if (withSites
+                && (machines != 0 || withFix || withAuctions || withQuotes || withEverything || upgradeFrom != null)) {
             throw new CommandException(
                     "--sites does not go with --machines, --fix, --auctions, --quotes, --everything or --upgrade-from");
         }

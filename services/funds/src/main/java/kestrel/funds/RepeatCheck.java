@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.RequestOptions;
 import kestrel.funds.tables.Receipt;
 import kestrel.funds.tables.ReceiptFile;
 import kestrel.funds.tables.ReceiptShares;
@@ -12,6 +11,7 @@ import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.UnlistedPair;

@@ -186,7 +186,8 @@ public final class RequestQueues {
             cutoffs.clear();
         }
         from.throttle.waitingRequests++;
-        return new Waiting(from, request, barriers.openBatch(), waiters.now() - heldNanos, waiters.deadline(), ++lastSerial);
+        return new Waiting(
+                from, request, barriers.openBatch(), waiters.now() - heldNanos, waiters.deadline(), ++lastSerial);
     }
 
     /** False if its sender has gone, if it was answered meanwhile through a second copy, or if it is revoked or cut off. */

@@ -1,9 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.operate.SetHalted;
-import kestrel.protocol.operate.SetProtection;
-import kestrel.protocol.Breaker;
-import kestrel.protocol.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -20,9 +16,11 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Protection;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.IssueKey;
@@ -33,7 +31,9 @@ import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetProtection;
 import kestrel.protocol.operate.WithReference;
 import kestrel.simworld.World;
 
@@ -155,7 +155,9 @@ final class Clerk {
         Operation end =
                 random.nextBoolean() ? open : new WithReference(open, RequestMix.MIDDLE_TICKS + random.nextInt(-6, 7));
         Operation detour = new SetPairState(pair, Dice.pick(random, PairState.KNOWN));
-        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> inTurn(interruption(pair), () -> forAWhile(detour, end))));
+        require(
+                new SetPairState(pair, PairState.AUCTION),
+                _ -> later(() -> inTurn(interruption(pair), () -> forAWhile(detour, end))));
     }
 
     /** The pair has its own breaker again before it can trade. */
@@ -169,7 +171,8 @@ final class Clerk {
         Operation back = new SetProtection(pair, own);
         Operation halt = new SetHalted(true);
         Operation open = new SetHalted(false);
-        return Dice.pick(random, List.of(List.of(halt, open), List.of(change, back), List.of(halt, change, open, back)));
+        return Dice.pick(
+                random, List.of(List.of(halt, open), List.of(change, back), List.of(halt, change, open, back)));
     }
 
     private void inTurn(List<Operation> operations, Runnable then) {
@@ -179,7 +182,9 @@ final class Clerk {
             require(operations.getFirst(), venue -> {
                 if (operations.getFirst() instanceof SetHalted) {
                     // To the checker, that sets the state of each pair.
-                    venue.listing().pairs().subList(0, scenario.pairs())
+                    venue.listing()
+                            .pairs()
+                            .subList(0, scenario.pairs())
                             .forEach(pair -> evidence.operating(new SetPairState(pair.id(), pair.state())));
                 }
                 later(() -> inTurn(operations.subList(1, operations.size()), then));

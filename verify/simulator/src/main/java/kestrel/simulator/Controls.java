@@ -13,7 +13,8 @@ import kestrel.protocol.Allowance;
  * @param quotes whether traders also quote, and set their protection
  * @param halts whether the operator halts the venue, and changes breakers, in its auctions
  */
-record Controls(boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes, boolean halts) {
+record Controls(
+        boolean used, Allowance allowance, SplittableRandom random, boolean auctions, boolean quotes, boolean halts) {
     static Controls draw(long seed) {
         SplittableRandom random = new SplittableRandom(Long.reverse(seed));
         boolean used = random.nextInt(4) > 0;

@@ -1,6 +1,5 @@
 package kestrel.simulator;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import kestrel.platform.Platform;
 import kestrel.protocol.client.Accounts;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two trading sessions and a drop copy on accounts that the first trader uses too. One resends its requests after a
@@ -165,8 +165,6 @@ final class FixFirms {
                 engine.send(quote != null ? quote : nextRequest() + "|60=20270101-00:00:00");
             }
         }
-
-        
 
         /** Only one session quotes each account and pair, so that a level's id says whose it is. */
         private @Nullable String nextQuote() {

@@ -1,12 +1,12 @@
 package kestrel.simulator;
 
-import kestrel.client.Markets;
-import kestrel.protocol.Pair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import kestrel.client.Markets;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderField;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -63,7 +63,8 @@ final class QuoteMix {
             case 1 -> "|9006=" + markets.amountText(terms.quote(), terms.cost(RequestMix.MIDDLE_TICKS, lots)) + window;
             default -> "";
         };
-        return "35=i" + head + protection + "|296=1|302=1|304=" + entries.size() + "|295=" + entries.size() + String.join("", entries);
+        return "35=i" + head + protection + "|296=1|302=1|304=" + entries.size() + "|295=" + entries.size()
+                + String.join("", entries);
     }
 
     private static Ladder.Builder levels(RandomGenerator random) {

@@ -1,6 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.protocol.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.random.RandomGenerator;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.TransferBatch;
+import kestrel.protocol.Reason;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.simworld.Host;
@@ -149,7 +149,9 @@ final class Treasurer {
                     sending--;
                     if (failure == null) {
                         done.accept(result);
-                    } else if (timedOut(failure) || (failure.getCause() instanceof ClientException refusal && refusal.reason() == Reason.VENUE_HALTED)) {
+                    } else if (timedOut(failure)
+                            || (failure.getCause() instanceof ClientException refusal
+                                    && refusal.reason() == Reason.VENUE_HALTED)) {
                         sendUntilDecided(batch, done);
                     } else {
                         throw new Failure("a batch of transfers failed", failure);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.Listing;
@@ -14,7 +15,6 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.ValueLimit;
-import kestrel.pipeline.spec.ServiceNames;
 
 /** Holds the shards' logs to the makers' limits by value, which the independent checker does not know. */
 final class ValueLimitJudge {
@@ -78,7 +78,8 @@ final class ValueLimitJudge {
         boolean isReached = period.fills.stream().anyMatch(fill -> period.isReached(fill.micros, _ -> true));
         int tripped = period.trippedShards.cardinality();
         if (isReached ? isLast && tripped < listing.shards() : tripped > 0) {
-            throw new Failure(period.limit + " tripped on the shards " + period.trippedShards + " after " + period.fills);
+            throw new Failure(
+                    period.limit + " tripped on the shards " + period.trippedShards + " after " + period.fills);
         }
     }
 
@@ -117,7 +118,8 @@ final class ValueLimitJudge {
     }
 
     private void onLadder(LadderChange change) {
-        Period period = periodOf(new Holder(change.account, listing.pairs().get(change.pair).quote()));
+        Period period = periodOf(
+                new Holder(change.account, listing.pairs().get(change.pair).quote()));
         if (change.cause == LadderChange.Cause.VALUE_TRIP) {
             period.trippedShards.set(shard);
         }
@@ -130,7 +132,8 @@ final class ValueLimitJudge {
         Pair pair = listing.pairs().get(result.request.pair);
         Period period = periodOf(new Holder(account, pair.quote()));
         Step step = new Step(pair.id(), result.pairSeq);
-        boolean finishes = (result.trade.inUncross || result.request.tif == TimeInForce.FOK) && period.trippingSteps.contains(step);
+        boolean finishes = (result.trade.inUncross || result.request.tif == TimeInForce.FOK)
+                && period.trippingSteps.contains(step);
         if (period.trippedShards.get(shard) && !finishes) {
             throw new Failure(period.limit + " had been reached before a level filled at " + step);
         }

@@ -68,7 +68,9 @@ public sealed interface TapeCall extends Call {
             long position,
             boolean seal,
             long start,
-            boolean idle, long neededBytes, Decoder bytes)
+            boolean idle,
+            long neededBytes,
+            Decoder bytes)
             implements TapeCall {
         static final int TYPE = 50;
 
@@ -91,7 +93,9 @@ public sealed interface TapeCall extends Call {
                     in.varint(),
                     in.flag(),
                     in.varint(),
-                    in.flag(), in.varint(), in.blob(new Decoder()));
+                    in.flag(),
+                    in.varint(),
+                    in.blob(new Decoder()));
             int length = call.bytes.remaining();
             if (length > MAX_PIECE_BYTES
                     || (call.position | call.start | call.neededBytes | call.end()) < 0

@@ -1,11 +1,11 @@
 package kestrel.funds.calls;
 
-import java.util.function.LongUnaryOperator;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import kestrel.funds.Caller;
 import kestrel.funds.Capacity;
 import kestrel.funds.FundsState;
@@ -97,7 +97,6 @@ public final class TapeCalls {
             case TapeCall.Read read -> read(tape, read);
             case TapeCall.Append append -> append(tape, append);
         };
-        
     }
 
     public boolean meets(long keyTag, Call.RequireTape need) {
@@ -174,7 +173,8 @@ public final class TapeCalls {
 
     private void claim(int tape, long neededBytes) {
         long had = tapes.claim(tape);
-        long granted = neededBytes <= had ? neededBytes : Math.clamp(claimableBy(tapes.keyTag(tape), tape), had, neededBytes);
+        long granted =
+                neededBytes <= had ? neededBytes : Math.clamp(claimableBy(tapes.keyTag(tape), tape), had, neededBytes);
         if (granted != had) {
             recorder.claimForTape(tape, granted);
         }

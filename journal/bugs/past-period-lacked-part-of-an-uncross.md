@@ -11,3 +11,5 @@
 **Test.** `UncrossesTest`.
 
 **Cost.** One more call for each shard. A read with `--to` fails while both twins of a shard are down.
+
+**Not changed.** By reading, `orders --closed` and the gateways' lists take no end time, so none claims to be final. Each has all that any client has been told, and a feed's cursor goes on to the later pieces. Waiting would only refuse them during a long uncross.

@@ -83,12 +83,16 @@ Model testers that wrote none of these read each change to an existing test, mod
 | What | Change | Verdict |
 |---|---|---|
 | `MaintenanceTest`, `ConsensusTest`, `StopLeaseTest` | A member that the keeper used to take back now waits | As strict on safety. **Weaker on availability**, since [the keeper is gone](replaced-machines.md). The lost promise is a known issue |
-| The checker's `QuoteRules.judgeLock` | The first quote after a `protect` may lock in full | **Weaker than the fix needs**: the product may do so only while the protect is unanswered. Not yet narrowed |
+| The checker's `QuoteRules.judgeLock` | The first quote after a `protect` may lock in full | **Weaker than the fix needs**: the product could do so only while the protect was unanswered. **Restored** since |
 | `SeedsTest` | Two rare paths are staged | Slightly weaker, with reason: the hole need no longer come amid a storm. The floor on checked runs that the reviewer asked for is added |
 | The chaos runs' sizes | Rounded up | Looser, with reason: above zero now means a byte |
 | `CapacityTest` | Heaps follow the bytes of an order, and one case places other keys' orders first | The same answers. That case is slightly weaker, since its table is under half full |
 | `ScheduledBackupTest` | A restore over a lost start of the ledger succeeds | Reversed, since the refusal was the bug. It now asserts the exit codes, as the reviewer asked |
-| `ReplacedMachineTest`, `MemberDrill` (both new) | A member beside the old machine may be recovered if it does not count. The drill draws fewer combinations | **Weaker than their first versions**, and not yet restored |
-| `replication.pml` | No keeper; a replaced machine | As strict for the rules that remain. It assumes, and does not check, that a member which is out and recovered on one answer begins again when it hears of a move |
-
-The later changes to `BackupTest`, which expects one more column, and to `LostShardTest`, whose helpers moved, have had no review.
+| `ReplacedMachineTest`, `MemberDrill` (both new) | A member beside the old machine may be recovered if it does not count. The drill draws fewer combinations | Weaker than their first versions. **Restored** since, but a successor gets 33 s more while a member is out, which is what the fix costs |
+| `replication.pml` | No keeper; a replaced machine; any old disk; the lease of two members | It covers more. But the lease is a boolean, so no clock is checked. It assumes that moves are told first, and that a member which is out, and recovered on the old machine's word, can do nothing |
+| `ConsensusTest` | An empty disk rejoins while a member is out | It had lost the restart with two intact disks. **Restored** |
+| `ReplacedMachineTest.aMemberThatItHasToldThatItIsOut...` | Only a leader's word counts now | A milder story, with the same last checks |
+| The simulator's `NodeProgram` | It skips a misplaced segment as damage | Slightly weaker, [with reason](bugs/simulator-reads-a-misplaced-segment.md) |
+| The checker's `Desk` | A pull that is marked `once` may be `not_received` | The reviewer thought it looser. Its author answers that `Options`, just before, requires a retry behind that answer |
+| `QuoteTest`, `PendingActionTest` | A retried pull, and a repeated halt, no longer act | Reversed, since they had required the bugs |
+| `PredecessorsTest`, `LossesTest`, `TwoSitesTest`, `LostShardTest`, `BackupTest`, `OperatorCommandsTest`, `CertificatesTest` | Set-up and helpers | As strict |

@@ -36,25 +36,23 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Funds members | At the first start after an upgrade from `a553feb1`, a member has no saved moves until its state has loaded, so a replaced machine might count. A gateway's undone move can come back. `restart` and `hand-over` choose by the cluster file |
-| Restores | One backup that is restored twice may give two venues that pay. So may a backup from before `standby init`, with `--no-archive`, and a standby's backup after a forced detach that never reached the witness. An earlier history on the same storage, a copy of the archive, or any `--archive` passes for the old cluster's, which then gets no notice. A second restore may lack old logs that the first has yet to copy |
-| Archives | Storage that was never mounted passes for the archive, and `down` can succeed over damage. The background copy marks a folder as done while one of several old archives is away. After a gap in the ledger, `backup --to` and `standby init` fail. With scheduled backups off, an upgrade stops the expiry until the next `backup` |
-| The standby | A healed member can lack `witness.toml`. A smaller standby is ready until it runs out of memory. A witness in a folder is not probed. `force-recover --list` names the later pieces of a long step as lost |
-| Reads | The gateways' lists and `orders --closed` do not wait for an uncross. `audit` passes another partition's trades for 2 s after a halt |
-| Memory | Full books beside full backlogs can exceed matching's heap. No limit counts a breaker's prices, or funds' `PartFills` |
-| FIX | A resent MassQuote was told `shard_recovering` although its first copy had applied (seen once). A ladder that cannot be counted after a gap keeps its account in a mass cancel's reach |
-| Freezes | An unfreeze that was only ever refused as `rate_limited` could undo a later freeze, and a paced freeze could land after a later unfreeze |
+| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk, to storage that the old cluster was moved from by hand, or to a discarded standby's archive with the promoted one's number. So they may if a venue opened `--without-notice` while the old archive was away, and that archive is restored again. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
+| Archives | Storage that was never mounted cannot be told from a host's own folder. With `archive_funds_days = 0`, two `backup --to` may displace the pin that `shard rebuild` needs. The transfer lane's checkpoints are not inherited. If all old hosts are lost before a new twin has copied anything, reads name the gap, but no alarm does |
+| The standby | A member that is healed onto a spare without `witness.toml` leases only from the standby. With the standby away and all three members restarted, reads of the ledger fail at any transfer. A balance changes before the standby has the transfer |
+| Funds members | Just after a cut of 30 s, the lease of two members may be over at once. A lagging peer may still give a member an older snapshot than its log's start |
+| `audit` | It passes another partition's trades for 2 s after a change of fees, and after a halt that lies before the stretch that it replays |
+| The console | A gateway that is cut off with one member, or a detached standby's, shows a revoked operator's key which processes run. Each one's `/ready` tells anyone as much |
+| Memory | Several shards' full backlogs of the largest requests can exceed matching's heap, and no limit counts funds' `PartFills` ([figures](bugs/backlog-beside-full-books.md)) |
+| Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. `status` tells of a later HTTP quote before an earlier FIX quote with its id (seen once). In `send`, a `protect` with a misspelt pair guards nothing, and a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
+| FIX | A refused Logon can still displace the holder in a race for a key's last connection. If another session's quote keeps every level as it was, both sessions are told of those levels. A repeated QuoteID's `too_late` does not reach drop copies. With `memory_bytes` of 16 MB, a key's sessions stopped for good (seen once) |
+| Gateways | Clients return to one that is still catching up. 256 unanswered transfers stop a WebSocket that has a timer. Reads that are retried on `results_pending` use the rate each time |
 | Splits | Moving accounts' timers wait for a split's end. Only the Java library makes a freeze wait for the new partition |
-| Retries | They were refused as `overloaded` behind a jammed account (seen once). A withdrawal that is refused as `venue_halted` has used up its reference |
-
-[Unreleased work](unreleased-work.md) names five more.
 
 ## Testers' leads that nobody has followed
 
-- `down` failed twice just after the second `kestrel archive` of a move to a bucket, although the bucket was whole. With a hung bucket it takes 21 s to fail.
-- An archive file that was overwritten with garbage longer than the log stays long once it is mended, and `restore` then warns of a gap that is not there.
-- A read beyond its key's rate is retried by the gateway, and ends as 504 where the manual has 429.
-- By reading, an HTTP copy of a WebSocket's `cancel_after` binds the timer to no session, so its firing may not stop that session's orders on their way.
+- A call that races `BlockingClient.close` got `IllegalStateException` in 3 of 150 tries, where the Javadoc has `ClientException`.
+- With an archive that is merely full, `up` once said that members cannot read part of the funds log.
+- With the partitions cut from each other, `process replace --timeout 30` took 67 s.
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
 
 ## Explained, and not fixed

@@ -99,6 +99,7 @@ public final class ArchiveCommand implements Runnable {
             move.switchOver();
             Progress.say("copy " + place.file() + " to every host; each process uses the bucket from its next start");
         } else {
+            used.ifPresent(_ -> place.leaveFolder());
             where = used.map(bucket -> upload(folder, bucket))
                     .orElse(folder.archiveDir().toString());
         }

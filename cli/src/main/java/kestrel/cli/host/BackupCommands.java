@@ -194,14 +194,7 @@ public final class BackupCommands {
             if (withoutArchive && (!archives.isEmpty() || until != null)) {
                 throw new CommandException("--no-archive does not go with --archive or --until");
             }
-            if (!withoutArchive && archives.isEmpty()) {
-                return ArchivePlace.toReplayAfter(FolderEdits.saved(from));
-            }
-            Map<String, Disk> named = new LinkedHashMap<>();
-            archives.stream()
-                    .map(path -> ArchivePlace.named(path, FolderEdits.saved(from)))
-                    .forEach(archive -> named.put(archive.getKey(), archive.getValue()));
-            return named;
+            return withoutArchive ? Map.of() : ArchivePlace.toReplayAfter(FolderEdits.saved(from), archives);
         }
     }
 

@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.ArchiveVisits;
+import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
@@ -66,14 +68,24 @@ public final class ArchivePlace {
         return found;
     }
 
-    /** The same for a replay, which must not end in silence where the archive moved to a bucket. */
-    public static Map<String, Disk> toReplayAfter(ClusterFolder backup) {
-        Map<String, Disk> found = notedIn(backup);
-        if (new ArchivePlace(backup).bucket().isEmpty()
-                && found.values().stream().anyMatch(WatchedArchive::wasLeft)) {
-            throw new CommandException("the archive has moved from " + String.join(" and ", found.keySet())
-                    + " to a bucket; name that one's archive.toml with --archive. If it is lost, name the folder");
+    /**
+     * Those to replay: the named ones, or else the noted ones. While processes move from a folder to a bucket, either may go further, so
+     * neither is left out in silence.
+     */
+    public static Map<String, Disk> toReplayAfter(ClusterFolder backup, List<Path> named) {
+        Optional<Path> left =
+                folderNotedIn(backup).filter(folder -> WatchedArchive.wasLeft(FolderDisk.readOnly(folder)));
+        if (named.isEmpty()) {
+            if (left.isPresent() && new ArchivePlace(backup).bucket().isEmpty()) {
+                throw new CommandException("the archive has moved from " + left.get()
+                        + " to a bucket; name that one's archive.toml with --archive. If it is lost, name the folder");
+            }
+            return notedIn(backup);
         }
+        Map<String, Disk> found = new LinkedHashMap<>();
+        Stream.concat(named.stream(), left.stream())
+                .map(path -> named(path, backup))
+                .forEach(archive -> found.put(archive.getKey(), archive.getValue()));
         return found;
     }
 
@@ -120,15 +132,32 @@ public final class ArchivePlace {
         return openAsOwner(own(), () -> {});
     }
 
-    /** The same for a process. A funds member also marks it as the one in which it looks for notices. */
-    Disk openFor(Role role) {
-        if (role != Role.FUNDS) {
+    /** The same for a process. A member of the first partition also marks it as the one in which it looks for notices. */
+    Disk openFor(ProcessSpec process) {
+        if (process.role() != Role.GATEWAY) {
+            HostFolder.requireArchiveKeys(cluster, process.name());
+            if (bucket().isPresent()) {
+                // The folder's storage may hang, and is no longer needed.
+                Thread.ofPlatform().name("leave-folder").daemon().start(this::leaveFolder);
+            }
+        }
+        if (process.role() != Role.FUNDS || process.partition() != 0) {
             return openAsOwner();
         }
         Disk own = own();
         WatchedArchive watched =
                 own instanceof BucketDisk bucket ? WatchedArchive.in(bucket) : WatchedArchive.in(folder);
-        return openAsOwner(own, () -> watched.markAsWatchedBy(cluster.file()));
+        return openAsOwner(own, () -> watched.markAsWatchedBy(cluster.file(), process.name()));
+    }
+
+    /** For a host that has been given a bucket. Storage that is away is marked at a later start. */
+    public void leaveFolder() {
+        try {
+            WatchedArchive.in(folder).markAsLeft();
+        } catch (UncheckedIOException e) {
+            Progress.say(
+                    "cannot mark " + folder + " as left for the bucket, so restore nothing from it: " + e.getMessage());
+        }
     }
 
     private Disk openAsOwner(Disk own, Runnable onClaimed) {

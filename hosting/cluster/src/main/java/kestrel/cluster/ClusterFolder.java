@@ -165,10 +165,7 @@ public final class ClusterFolder {
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
         return newNode(
-                name,
-                platform,
-                FolderDisk.ofCopies(dataDir(name)),
-                new ArchivePlace(this).openFor(member(name).role()));
+                name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).openFor(member(name)));
     }
 
     /** The same, on a machine that may be made sick. */
@@ -177,7 +174,7 @@ public final class ClusterFolder {
                 name,
                 machine,
                 machine.disk(FolderDisk.ofCopies(dataDir(name))),
-                new ArchivePlace(this).openFor(member(name).role()));
+                new ArchivePlace(this).openFor(member(name)));
     }
 
     /** The same, with another folder as the archive. */

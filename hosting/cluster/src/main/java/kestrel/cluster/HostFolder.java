@@ -12,6 +12,9 @@ import kestrel.pipeline.spec.Role;
 
 /** The part of a cluster's folder that one host needs. It has no key of a person or a firm, and no other host's. */
 public final class HostFolder {
+    /** Lists the credentials that a host with only gateways was not given. */
+    private static final String WITHHELD = "withheld-from-gateways";
+
     private HostFolder() {}
 
     /** The data is only for a cluster's first start. A host that joins later copies from its peers. */
@@ -24,6 +27,14 @@ public final class HostFolder {
             throw new CommandException("no process of the cluster file is on " + host + "; it has " + folder.hosts());
         }
         List<Path> files = settings(folder, host, names);
+        // Both can hold a bucket's key, and a gateway never opens the archive.
+        List<String> ofArchive = Stream.of("archive", InheritanceFile.NAME)
+                .filter(id -> Files.exists(folder.credentialFile(id)))
+                .toList();
+        boolean archives = names.stream().anyMatch(name -> folder.member(name).role() != Role.GATEWAY);
+        if (archives) {
+            ofArchive.forEach(id -> files.add(folder.credentialFile(id)));
+        }
         if (withData) {
             names.forEach(name -> files.addAll(data(folder, name)));
         }
@@ -31,8 +42,30 @@ public final class HostFolder {
         files.add(folder.path().resolve(ClusterFolder.CLUSTER_FILE));
         DurableFiles.createEmpty(to, "rwxr-xr-x");
         DurableFiles.createEmpty(to.resolve(ClusterFolder.CREDENTIALS), DurableFiles.PRIVATE_FOLDER);
+        if (!archives && !ofArchive.isEmpty()) {
+            try {
+                DurableFiles.write(to.resolve(WITHHELD), String.join("\n", ofArchive) + "\n", DurableFiles.READABLE);
+            } catch (IOException e) {
+                throw CommandException.cannot("write to", to, e);
+            }
+        }
         files.forEach(file -> DurableFiles.copy(file, to.resolve(folder.path().relativize(file))));
         DurableFiles.syncTree(to);
+    }
+
+    /** Without them, a process that is added beside gateways would archive in a local folder. */
+    static void requireArchiveKeys(ClusterFolder folder, String process) {
+        Path withheld = folder.path().resolve(WITHHELD);
+        try {
+            for (String id : Files.exists(withheld) ? Files.readAllLines(withheld) : List.<String>of()) {
+                if (Files.notExists(folder.credentialFile(id))) {
+                    throw new CommandException(process + " needs " + folder.credentialFile(id)
+                            + ", and this folder was packed for gateways alone; copy it from the operator's folder");
+                }
+            }
+        } catch (IOException e) {
+            throw CommandException.cannot("read", withheld, e);
+        }
     }
 
     private static List<Path> settings(ClusterFolder folder, String host, List<String> names) {
@@ -41,12 +74,7 @@ public final class HostFolder {
             throw new CommandException(host + " has no certificate here; run kestrel certify " + host);
         }
         List<Path> files = new ArrayList<>(certificates.filesOf(host));
-        // Both can hold a bucket's key, and a gateway never opens the archive.
-        if (names.stream().anyMatch(name -> folder.member(name).role() != Role.GATEWAY)) {
-            files.add(folder.credentialFile("archive"));
-            files.add(folder.credentialFile(InheritanceFile.NAME));
-            files.add(DrillMark.fileIn(folder));
-        }
+        files.add(DrillMark.fileIn(folder));
         names.forEach(name -> files.add(folder.jvmOptionsFile(name)));
         // A spare's machine may come to run a funds member.
         if (names.stream()

@@ -46,7 +46,7 @@ public final class Predecessors implements OldArchives {
     }
 
     /**
-     * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether the old cluster watches one.
+     * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether the old cluster watches them.
      *
      * @param named folders, or files that name a bucket
      * @param last the venue with which the restored log ended
@@ -107,9 +107,7 @@ public final class Predecessors implements OldArchives {
         }
         DurableFiles.syncTree(notes);
         try {
-            Watcher old = upTo().cluster();
-            return archives().stream()
-                    .anyMatch(archive -> archive.isWatchedBy(cluster.file().id(), old));
+            return WatchedArchive.areWatchedBy(archives(), cluster.file().id(), upTo().cluster());
         } catch (UncheckedIOException | CommandException _) {
             return false;
         }

@@ -21,7 +21,8 @@ import kestrel.replication.watch.OldArchives.Posting;
  * and the standbys of both. It blocks, and throws if an archive or a witness cannot be reached.
  */
 final class Succession {
-    static final String NO_ARCHIVE = "no archive of it is known that its funds members watch, as they would not a copy";
+    static final String NO_ARCHIVE =
+            "no archive of it is known that two of its funds members watch, as they would not a copy";
     static final String NEEDS_NO_LEASE =
             "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
 
@@ -90,7 +91,7 @@ final class Succession {
     }
 
     private boolean isWatchedBy(Watcher cluster) {
-        return archives.stream().anyMatch(archive -> archive.isWatchedBy(clusterId, cluster));
+        return WatchedArchive.areWatchedBy(archives, clusterId, cluster);
     }
 
     private static String mayRun(long rival) {

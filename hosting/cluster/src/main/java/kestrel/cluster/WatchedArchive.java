@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Disk;
 import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
@@ -45,14 +47,14 @@ final class WatchedArchive {
         return new WatchedArchive(bucket, bucket.spec()::toString);
     }
 
-    /** For a funds member, once the archive has its owner's mark. */
-    void markAsWatchedBy(ClusterFile cluster) {
-        touch(mark(cluster.id(), Watcher.of(cluster)));
+    /** For a member of the first partition, once the archive has its owner's mark. */
+    void markAsWatchedBy(ClusterFile cluster, String member) {
+        touch(mark(cluster.id(), Watcher.of(cluster)) + member);
     }
 
-    /** For a folder that its cluster is about to stop watching. */
+    /** For a folder that its cluster has left, or will leave at its next start. */
     void markAsLeft() {
-        if (disk.exists(FOLDER)) {
+        if (disk.exists(FOLDER) || !ArchivePlace.logsIn(disk).isEmpty()) {
             touch(LEFT);
         }
     }
@@ -61,13 +63,26 @@ final class WatchedArchive {
         return archive.exists(FOLDER + "/" + LEFT);
     }
 
-    boolean isWatchedBy(long clusterId, Watcher watcher) {
-        List<String> marks = disk.listAfresh(FOLDER);
-        return !marks.contains(LEFT) && marks.contains(mark(clusterId, watcher));
+    /** By most of the members, so that two venues which each find this have an archive in common. */
+    static boolean areWatchedBy(List<WatchedArchive> archives, long clusterId, Watcher watcher) {
+        return archives.stream()
+                        .flatMap(archive -> archive.members(clusterId, watcher))
+                        .distinct()
+                        .count()
+                > ClusterSpec.MEMBERS / 2;
     }
 
+    private Stream<String> members(long clusterId, Watcher watcher) {
+        List<String> marks = disk.listAfresh(FOLDER);
+        String start = mark(clusterId, watcher);
+        return marks.contains(LEFT)
+                ? Stream.empty()
+                : marks.stream().filter(mark -> mark.startsWith(start)).map(mark -> mark.substring(start.length()));
+    }
+
+    /** The member's name follows. */
     private String mark(long clusterId, Watcher watcher) {
-        return Key.hash(clusterId + " " + watcher.history() + " " + watcher.site() + " " + identity.get());
+        return Key.hash(clusterId + " " + watcher.history() + " " + watcher.site() + " " + identity.get()) + "-";
     }
 
     private void touch(String name) {

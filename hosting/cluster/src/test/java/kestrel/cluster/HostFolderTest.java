@@ -1,6 +1,7 @@
 package kestrel.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,5 +40,10 @@ class HostFolderTest {
             assertThat(files.resolve("core/credentials", name)).exists();
             assertThat(files.resolve("edge/credentials", name)).doesNotExist();
         });
+        ClusterFolder edge = ClusterFolder.open(files.resolve("edge"));
+        assertThatThrownBy(() -> new ArchivePlace(edge).openFor(edge.member("matching-0")))
+                .hasMessageContaining("packed for gateways alone");
+        assertThat(new ArchivePlace(edge).openFor(edge.member("gateway-0")).list(""))
+                .isEmpty();
     }
 }

@@ -23,7 +23,9 @@ import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldArchives.Posting;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,7 +211,10 @@ class PredecessorsTest {
         assertThat(post(restored).failure()).contains("no archive of it is known");
         try (Stream<Path> backups = Files.list(first.archiveDir().resolve("backups"))) {
             ClusterFolder backup = FolderEdits.saved(backups.findAny().orElseThrow());
-            assertThatThrownBy(() -> ArchivePlace.toReplayAfter(backup)).hasMessageContaining("to a bucket");
+            assertThatThrownBy(() -> ArchivePlace.toReplayAfter(backup, List.of()))
+                    .hasMessageContaining("to a bucket");
+            assertThat(ArchivePlace.toReplayAfter(backup, List.of(first.credentialFile("archive"))))
+                    .containsKey(first.archiveDir().toString());
         }
     }
 
@@ -245,8 +250,47 @@ class PredecessorsTest {
         assertThat(post(restore(standby, attached, true)).failure()).contains("no archive of it is known");
     }
 
+    /** Another venue could be restored from another host's, and neither would learn of the other. */
+    @Test
+    void theArchiveOfOneMemberAloneDoesNotPass() throws IOException {
+        ClusterFolder.deleteTree(first.archiveDir());
+        run(first, "funds-0");
+        ClusterFolder restored = restore(first, ALONE, true);
+        assertThat(post(restored).failure()).contains("no archive of it is known");
+
+        run(first, "funds-2");
+
+        assertThat(post(restored).failure()).isEmpty();
+    }
+
+    @Test
+    @Timeout(120)
+    void aProcessThatStartsOnABucketMarksItsHostsFolderAsLeft() throws Exception {
+        Files.writeString(
+                first.credentialFile("archive"),
+                ArchivePlace.toml(new BucketSpec("http://127.0.0.1:1", "here", "bucket", "venue", "id", "key")));
+
+        var _ = new ArchivePlace(first).openFor(first.member("settlement-1"));
+
+        while (!WatchedArchive.wasLeft(FolderDisk.readOnly(first.archiveDir()))) {
+            Thread.sleep(10);
+        }
+        assertThat(WatchedArchive.areWatchedBy(
+                        List.of(WatchedArchive.in(first.archiveDir())),
+                        first.file().id(),
+                        Watcher.FIRST))
+                .isFalse();
+    }
+
     private static void run(ClusterFolder cluster, Role role) {
-        new ArchivePlace(cluster).openFor(role).create("funds-0/stored").close();
+        cluster.members(role).forEach(process -> run(cluster, process.name()));
+    }
+
+    private static void run(ClusterFolder cluster, String process) {
+        new ArchivePlace(cluster)
+                .openFor(cluster.member(process))
+                .create("funds-0/stored")
+                .close();
     }
 
     private static ClusterFolder open(ClusterFolder restored) {

@@ -10,8 +10,11 @@ One that came back to news from before the breaker was set had that as its last 
 **Fix.** `Phase.shown` joins the two for all, and a suspended auction counts as a pause until the shard says otherwise. A door's client (`PauseWatch`) follows the phases, and asks funds for those that began before
 its reports did, or in a gap. News of a pair waits for that answer, and the reports behind it too. The listing asks funds each time. These reads have a rate of their own, 16 times the key's.
 
+**That fix had three faults**, which another model tester found. A stream with news of a pair in its gap never crossed it: the gap caused a wait, whose end fetched the gap again. With the first partition away, a resumed stream
+was silent for 60 s. And an operator's auction that had been halted was taken for a pause. Reports now wait once, for at most 2 s, any partition may answer, and a halt changes nothing that the client knows.
+
 **Not changed.** News that overtakes a trip's own notice still says `open`, and that notice follows. Java's `markets()` and `PairChanged` are the operator's terms, with `pauses()` beside them.
 
 **Cost.** On a venue with breakers, one read of funds for each stream, FIX session and listing. A resumed stream with news of a pair may reconnect to its gateway once more. `Pauses` also lists suspended pairs, with an end of 0.
 
-**Tests.** `FixStatusTest`, `AuctionsTest.norAreTheListingOrAStreamThatBeginsOrResumesInAPause`, `FeedTest.norDoesNewsThatComesBeforeThat`.
+**Tests.** `PauseWatchTest`, `FixGapTest.aGapWithNewsOfAPairIsCrossedOnceOnAVenueWithABreaker`, `FixStatusTest`, `AuctionsTest.norAreTheListingOrAStreamThatBeginsOrResumesInAPause`, `FeedTest.norDoesNewsThatComesBeforeThat`.

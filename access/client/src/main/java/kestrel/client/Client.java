@@ -458,9 +458,12 @@ public final class Client implements Agent {
         return proxy;
     }
 
-    /** For the venue's own doors, before the first step. News of a pair then waits until {@link #stateOf} can tell its state. */
+    /** For the venue's own doors, before the first step. News of a pair then waits, briefly, until {@link #stateOf} can tell its state. */
     public void watchPauses() {
-        pauseWatch = accounts.isEmpty() ? null : new PauseWatch(this::pauses);
+        // Any partition can answer, and one may be away before the gateway has said so.
+        pauseWatch = accounts.isEmpty()
+                ? null
+                : new PauseWatch(() -> markets().listing().hasBreakers(), () -> query(queries -> queries.pauses(true)));
     }
 
     /** For the venue's own doors: the state to tell with a notice's terms, which is an auction during a breaker's pause. */
@@ -523,7 +526,7 @@ public final class Client implements Agent {
             if (needed != null) {
                 Attachment.vouchForLate(attachments);
             }
-            if (pauseWatch != null && pauseWatch.step(markets().listing())) {
+            if (pauseWatch != null && pauseWatch.step(nowNanos)) {
                 valve.fetchSkipped();
             }
         }
@@ -771,6 +774,9 @@ public final class Client implements Agent {
 
         @Override
         public void onMessage(GatewayMessage message) {
+            if (pauseWatch != null && pauseWatch.holds(message)) {
+                valve.skip();
+            }
             switch (message) {
                 case GatewayMessage.Status(int _, int _, ReportCursor reached)
                 when reached.shards() == cursor.shards() -> {
@@ -791,9 +797,6 @@ public final class Client implements Agent {
                     whileMidFrame(() -> reporter.onMissed(missed, cursor));
                     tellCursor();
                 }
-                case GatewayMessage.Notices notices
-                when pauseWatch != null
-                        && !pauseWatch.canTell(notices, markets().listing()) -> valve.skip();
                 case GatewayMessage.Notices notices
                 when valve.admits() -> {
                     whileMidFrame(() -> reporter.onNotices(notices, cursor));

@@ -1,11 +1,12 @@
 package kestrel.client;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Phase;
@@ -19,56 +20,78 @@ import org.jspecify.annotations.Nullable;
  * is asked about the pauses that began before the reports did, or in a gap.
  */
 final class PauseWatch {
+    /** Fills matter more than a pair's state, so they wait no longer than this. */
+    static final long PATIENCE_NANOS = 2_000_000_000;
+
+    private final BooleanSupplier hasBreakers;
     private final Supplier<CompletableFuture<Map<Integer, Long>>> askFunds;
-    private final Map<Integer, Boolean> pausedByPair = new HashMap<>(0);
+    private final Set<Integer> paused = new HashSet<>(0);
+    /** The pairs whose notices outrank funds' answer. They may be later, and if they are earlier, more will follow. */
+    private final Set<Integer> told = new HashSet<>(0);
 
     private @Nullable CompletableFuture<Map<Integer, Long>> asked;
     private boolean knowsAll;
+    private boolean hasWaited;
+    private long waitEndsNanos = Long.MAX_VALUE;
 
-    PauseWatch(Supplier<CompletableFuture<Map<Integer, Long>>> askFunds) {
+    PauseWatch(BooleanSupplier hasBreakers, Supplier<CompletableFuture<Map<Integer, Long>>> askFunds) {
+        this.hasBreakers = hasBreakers;
         this.askFunds = askFunds;
     }
 
     PairState stateOf(Pair pair) {
-        return Phase.shown(pair, pausedByPair.getOrDefault(pair.id(), false));
+        return Phase.shown(pair, paused.contains(pair.id()));
     }
 
-    /** Whether the state of each pair that the entry has news of is known. */
-    boolean canTell(GatewayMessage.Notices entry, Listing listing) {
-        return knowsAll
-                || !listing.hasBreakers()
-                || entry.events().stream()
-                        .noneMatch(event -> event instanceof Notice.PairChanged changed
-                                && !pausedByPair.containsKey(changed.pair().id()));
+    /** Only at the start. What is held is fetched again, and a gap that caused a wait would then cause the next. */
+    boolean holdsReports() {
+        return !hasWaited && hasBreakers.getAsBoolean();
+    }
+
+    /** A gap waits too, or it would be told again when the news in it is fetched. */
+    boolean holds(GatewayMessage message) {
+        return switch (message) {
+            case GatewayMessage.Gap _ -> holdsReports();
+            case GatewayMessage.Notices entry ->
+                holdsReports() && entry.events().stream().anyMatch(Notice.PairChanged.class::isInstance);
+            default -> false;
+        };
     }
 
     void onPhase(PhaseChange change) {
-        if (change.kind() != PhaseChange.Kind.REFERENCE) {
-            pausedByPair.put(
-                    change.pair(),
-                    change.kind() == PhaseChange.Kind.BREAKER || change.kind() == PhaseChange.Kind.SUSPENDED);
+        // A pause runs on through a halt.
+        if (change.kind() != PhaseChange.Kind.REFERENCE && change.kind() != PhaseChange.Kind.SUSPENDED) {
+            told.add(change.pair());
+            var _ = change.kind() == PhaseChange.Kind.BREAKER
+                    ? paused.add(change.pair())
+                    : paused.remove(change.pair());
         }
     }
 
     void onGap() {
-        pausedByPair.clear();
+        told.clear();
         asked = null;
         knowsAll = false;
     }
 
-    /** For when the reports have begun. Returns whether it has just come to know all. */
-    boolean step(Listing listing) {
+    /** For when the reports have begun. Returns whether their wait has just ended. */
+    boolean step(long nowNanos) {
         if (knowsAll) {
             return false;
         }
+        waitEndsNanos = Math.min(waitEndsNanos, nowNanos + PATIENCE_NANOS);
         if (asked == null || asked.isCompletedExceptionally()) {
-            asked = listing.hasBreakers() ? askFunds.get() : CompletableFuture.completedFuture(Map.of());
+            asked = hasBreakers.getAsBoolean() ? askFunds.get() : CompletableFuture.completedFuture(Map.of());
         }
         knowsAll = asked.state() == Future.State.SUCCESS;
         if (knowsAll) {
-            // A notice may be later than the answer. If it is earlier, more will follow.
-            asked.resultNow().keySet().forEach(pair -> pausedByPair.putIfAbsent(pair, true));
+            paused.retainAll(told);
+            asked.resultNow().keySet().stream()
+                    .filter(pair -> !told.contains(pair))
+                    .forEach(paused::add);
         }
-        return knowsAll;
+        boolean ends = !hasWaited && (knowsAll || nowNanos >= waitEndsNanos);
+        hasWaited |= ends;
+        return ends;
     }
 }

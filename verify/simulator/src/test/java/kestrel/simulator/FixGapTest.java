@@ -3,6 +3,8 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import kestrel.client.TransferBatch;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Breaker;
@@ -11,6 +13,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.Test;
 
@@ -198,6 +201,27 @@ class FixGapTest extends FixScene {
         outlastLogs();
 
         ann.logOn(0, "").expectOnly("35=B|148=phases_missed");
+    }
+
+    @Test
+    void aGapWithNewsOfAPairIsCrossedOnceOnAVenueWithABreaker() {
+        ann.send(buy("a", 1, 1, 5)).expect("150=0");
+        ann.logOut();
+        ask(client -> client.operate(new SetProtection(1, Protection.NONE.with(new Breaker(1000, 60_000, 60_000)))));
+        fromDesk(new Request().limit(BOB + 1, 1, 0, Side.SELL, TimeInForce.GTC, 5, 1));
+        // The transfer lane moves on too, so that the news comes inside the gap, and sooner than funds can answer.
+        for (int id = 0; id < 100; id++) {
+            TransferBatch batch = new TransferBatch("filler-" + id, List.of(new Call.Transfers.Row(4, 0, 1)));
+            ask(client -> client.transfer(batch, _ -> {}));
+        }
+        outlastLogs();
+        machines(Role.FUNDS).forEach(member -> world.network().impair(member.host, Duration.ofMillis(40), 0));
+
+        assertThat(ann.logOn(0, "").sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=f|55=B"))
+                .anyMatch(message -> ScriptedFirm.has(message, "150=F|11=a"))
+                .filteredOn(message -> ScriptedFirm.has(message, "35=B|148=gap"))
+                .hasSize(1);
     }
 
     private void outlastLogs() {

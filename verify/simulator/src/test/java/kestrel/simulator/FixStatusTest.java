@@ -71,6 +71,20 @@ class FixStatusTest extends FixScene {
                 .containsExactly("2", "21");
     }
 
+    @Test
+    void anOperatorsAuctionThatWasHaltedIsNoPause() {
+        for (PairState state : List.of(PairState.AUCTION, PairState.HALTED)) {
+            ask(client -> client.operate(new SetPairState(1, state)));
+        }
+        ann.sync();
+        cluster.holders("shard-1").forEach(twin -> world.network().cut(twin.host, gateway(0).host));
+        ask(client -> client.operate(new SetPairState(1, PairState.OPEN)));
+        run(100);
+        world.network().healAll();
+
+        assertThat(ann.sync()).anyMatch(message -> ScriptedFirm.has(message, "35=f|326=3|58=state*"));
+    }
+
     private void pauseB() {
         Breaker breaker = new Breaker(1000, Breaker.MAX_MILLIS, Breaker.MAX_MILLIS);
         ask(client -> client.operate(new SetProtection(1, Protection.NONE.with(breaker))));

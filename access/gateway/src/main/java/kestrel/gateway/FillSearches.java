@@ -140,7 +140,7 @@ final class FillSearches {
 
     void step(long nanos) {
         nowNanos = nanos;
-        if (!running.isEmpty() && nanos > running.getFirst().deadlineNanos) {
+        while (!running.isEmpty() && nanos > running.getFirst().deadlineNanos) {
             end(running.getFirst(), null);
         }
     }

@@ -7,3 +7,5 @@
 **Fix.** In a file with only one of them, a quote that has levels under an ignored heading refuses the file.
 
 **Test.** `InputFilesTest.levelsUnderOtherHeadingsDoNotPullTheLadder`.
+
+**A second model tester** showed that a level with an exponent still passed for no level. `InputFilesTest.levelsWithAnExponentUnderAnotherHeadingAreRefusedToo` has that.

@@ -15,3 +15,5 @@ first looks at the venue. If it does not hold, the run fails at once and says so
 **Cost.** Going back to an earlier setting in that state takes two runs.
 
 **Test.** `OperatorCommandsTest.unansweredCommandsThatAreRepeatedInTheirOrderActOnce` and `aPairCanBeHaltedAgainWhileItsOpeningIsUnanswered`. Both fail without the fix. `PendingActionTest` had expected the guess.
+
+**Still open.** A change that leaves no pending file, such as `venue halt` or a breaker's trip, is not looked for. The rerun then waits for the standby.

@@ -72,7 +72,7 @@ public final class OrderFile {
     private static final int ASKS = HEADER.column("asks");
     private static final int WINDOW = HEADER.column("window_ms");
     private static final int VALUE = HEADER.column("value");
-    private static final Pattern LEVELS = Pattern.compile("[0-9.,]+:[0-9.,]+( [0-9.,: ]*)?");
+    private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };

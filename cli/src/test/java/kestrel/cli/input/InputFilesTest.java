@@ -312,6 +312,13 @@ class InputFilesTest {
                 .hasMessageMatching(".*(bids|asks).*");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"101:2 102:5E-05", "1.01e+2:2"})
+    void levelsWithAnExponentUnderAnotherHeadingAreRefusedToo(String offers) {
+        assertThatThrownBy(() -> quotePlacesLevels("bids,offers", "99:1," + offers))
+                .hasMessageContaining("levels under another heading");
+    }
+
     @Test
     void aQuotesTwoSidesAreNotTakenForOneCutCell() throws IOException {
         assertThat(quotePlacesLevels("bids,asks,note", "99:1 98:2,101:3,morning"))

@@ -212,7 +212,7 @@ class BackupTest {
     }
 
     @Test
-    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() {
+    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() throws IOException {
         try (TestCluster cluster = new TestCluster(
                 files.resolve("old"),
                 "--set=segment_bytes=4096",
@@ -222,7 +222,13 @@ class BackupTest {
             while (cluster.firstLedgerFile("settlement-0") == 0 || cluster.firstLedgerFile("settlement-1") == 0) {
                 cluster.trade(500);
             }
-            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("ledger"));
+            // Running twins add files there, and would make the folder again. A backup would then pass over the gap.
+            List<String> twins = List.of("settlement-0", "settlement-1");
+            Path ledger = cluster.folder.archiveDir().resolve("ledger");
+            cluster.handle.processes().pause(twins);
+            Files.move(ledger, files.resolve("lost"));
+            Files.createFile(ledger);
+            cluster.handle.processes().resume(twins);
 
             assertThat(cluster.run("backup", to("saved")).err())
                     .contains("cannot be read")

@@ -138,7 +138,7 @@ class OrderRecordTest {
             deleteShardLogs(cluster);
             assertThat(history(cluster, 900001).output()).isEqualTo(whenNew).contains(",done,cancelled,");
 
-            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("checkpoints"));
+            Files.move(cluster.folder.archiveDir().resolve("checkpoints"), dir.resolve("lost"));
             Invocation without = history(cluster, 900001);
             assertThat(without.output())
                     .contains(",new,,BTC-USD,,900001,buy,gtc,1,1,", ",cancel,,BTC-USD,,900002,")

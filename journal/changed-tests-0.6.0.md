@@ -95,4 +95,10 @@ Model testers that wrote none of these read each change to an existing test, mod
 | The simulator's `NodeProgram` | It skips a misplaced segment as damage | Slightly weaker, [with reason](bugs/simulator-reads-a-misplaced-segment.md) |
 | The checker's `Desk` | A pull that is marked `once` may be `not_received` | The reviewer thought it looser. Its author answers that `Options`, just before, requires a retry behind that answer |
 | `QuoteTest`, `PendingActionTest` | A retried pull, and a repeated halt, no longer act | Reversed, since they had required the bugs |
+| The simulator's `Treasurer` | It resends a batch that is refused as `venue_halted` | It did so in every run. **Narrowed** to those with halts |
+| `FixBudgetTest` | It replaces a known issue's case | **Looser**: it skips Logons that are refused |
+| `StrayBalancesTest` | A key for each account | The same assertions, but it no longer pins what one key can open after a split |
+| The cases for a standby's console, two moves of a shard, lost oldest files and two WebSocket timers | Deleted with their fixes | **Weaker**: the first has no successor, and the others' do not run the whole story on real processes |
 | `PredecessorsTest`, `LossesTest`, `TwoSitesTest`, `LostShardTest`, `BackupTest`, `OperatorCommandsTest`, `CertificatesTest` | Set-up and helpers | As strict |
+
+The [restaging](bugs/test-deleted-a-folder-that-was-being-written.md) of `BackupTest` and `OrderRecordTest` has had no review.

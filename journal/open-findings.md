@@ -36,16 +36,16 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk, to storage that the old cluster was moved from by hand, or to a discarded standby's archive with the promoted one's number. So they may if a venue opened `--without-notice` while the old archive was away, and that archive is restored again. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
-| Archives | Storage that was never mounted cannot be told from a host's own folder. With `archive_funds_days = 0`, two `backup --to` may displace the pin that `shard rebuild` needs. The transfer lane's checkpoints are not inherited. If all old hosts are lost before a new twin has copied anything, reads name the gap, but no alarm does |
+| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk, to storage that the old cluster was moved from by hand, to the folder of a member that has been replaced, or to a discarded standby's archive with the promoted one's number. So they may if a venue opened `--without-notice` while the old archive was away, and that archive is restored again. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
+| Archives | A host that never got `archive.toml` after a move to a bucket goes unnoticed. `down`'s own read has no time limit. A restored venue whose old archive expired the uncopied files passed `audit` (seen once). Storage that was never mounted cannot be told from a host's own folder. With `archive_funds_days = 0`, two `backup --to` may displace the pin that `shard rebuild` needs. The transfer lane's checkpoints are not inherited. If all old hosts are lost before a new twin has copied anything, reads name the gap, but no alarm does |
 | The standby | A member that is healed onto a spare without `witness.toml` leases only from the standby. With the standby away and all three members restarted, reads of the ledger fail at any transfer. A balance changes before the standby has the transfer |
-| Funds members | Just after a cut of 30 s, the lease of two members may be over at once. A lagging peer may still give a member an older snapshot than its log's start |
+| Funds members | Two wrong wall clocks, or two commits that are delayed by over 5 s, can lengthen the lease of two members. `restart` and `process remove` take a silent process for dead from any host. Just after a cut of 30 s, the lease of two members may be over at once. A lagging peer may still give a member an older snapshot than its log's start |
 | `audit` | It passes another partition's trades for 2 s after a change of fees, and after a halt that lies before the stretch that it replays |
 | The console | A gateway that is cut off with one member, or a detached standby's, shows a revoked operator's key which processes run. Each one's `/ready` tells anyone as much |
 | Memory | Several shards' full backlogs of the largest requests can exceed matching's heap, and no limit counts funds' `PartFills` ([figures](bugs/backlog-beside-full-books.md)) |
 | Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. `status` tells of a later HTTP quote before an earlier FIX quote with its id (seen once). In `send`, a `protect` with a misspelt pair guards nothing, and a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
-| FIX | A refused Logon can still displace the holder in a race for a key's last connection. If another session's quote keeps every level as it was, both sessions are told of those levels. A repeated QuoteID's `too_late` does not reach drop copies. With `memory_bytes` of 16 MB, a key's sessions stopped for good (seen once) |
-| Gateways | Clients return to one that is still catching up. 256 unanswered transfers stop a WebSocket that has a timer. Reads that are retried on `results_pending` use the rate each time |
+| FIX | A QuoteCancel under a rejected quote's id has no receipt, so its copy acts again (seen once). A takeover that cuts a tape's unsealed tail leaks some of the key's room until the next leader. A refused Logon can still displace the holder in a race for a key's last connection. If another session's quote keeps every level as it was, both sessions are told of those levels. A repeated QuoteID's `too_late` does not reach drop copies. With `memory_bytes` of 16 MB, a key's sessions stopped for good (seen once) |
+| Gateways | A `pair` notice can say `auction` as a pause ends, or `open` in a pause just after a gap or while funds is silent. Changes of pairs under 2 s apart put off the market feed's state while its lane is cut. Clients return to a gateway that is still catching up. 256 unanswered transfers stop a WebSocket that has a timer. Reads that are retried on `results_pending` use the rate each time |
 | Splits | Moving accounts' timers wait for a split's end. Only the Java library makes a freeze wait for the new partition |
 
 ## Testers' leads that nobody has followed

@@ -12,7 +12,7 @@ Only a frame from the client counts as life, as before, so a dead client's timer
 **Not taken.** Counting the progress of TCP as life: a frozen program's kernel goes on acknowledging, and a proxy's buffers hide a reader's progress. Fragments on every stream: a hand-made client that works today may not join them.
 
 **A third way**, which another model tester showed: a long answer from before the first `cancel_on_disconnect` has no pings inside. The ping behind it is now marked, and the short limit of silence begins with its pong.
-A client that dies in that answer has not had the timer's reply, and its timer fires up to 30 s late. Tested by `aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer`.
+If a client dies before that pong, its timer fires up to 30 s late, also if it has read the timer's reply. That is open. Tested by `aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer`.
 
 The tests check the pings, and that the socket is still read. That a short timer then stays unfired depends on the host's load, and was checked with the testers' scripts.
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
+import kestrel.cluster.HeirDisk;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -30,6 +31,11 @@ record BackedUpLedger(Path backup, Folder root) {
 
     /** Where the ledger goes on, if every twin says that its archive is there and lacks the entries at a cursor. */
     static Optional<Cursor> afterGap(Site site, Cursor gap) {
+        // The twins also lack what is still in an earlier venue's archive, if that is only away.
+        if (new ArchivePlace(site.folder).open() instanceof HeirDisk heir
+                && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
+            return Optional.empty();
+        }
         Encoder question = new Encoder().text(ServiceNames.SETTLEMENT).varint(Long.MAX_VALUE);
         gap.write(question);
         List<Optional<Cursor>> answers = site.survey().wiring().venue().placement().settlement().stream()

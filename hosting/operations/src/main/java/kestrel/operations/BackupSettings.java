@@ -21,7 +21,7 @@ import kestrel.protocol.Encoder;
 record BackupSettings(Path backup, Folder root) {
     private static final String FILE = "checksums";
     /** Not the bucket's file, since the archive may have moved, or have a new key. */
-    private static final String COVERED = "saved-cluster\\.toml|jvm/.*|credentials/(?!archive\\.toml).*";
+    private static final String COVERED = "saved-cluster\\.toml|archive-folder|jvm/.*|credentials/(?!archive\\.toml).*";
 
     void seal() {
         try (Stream<Path> tree = Files.walk(backup.toRealPath())) {

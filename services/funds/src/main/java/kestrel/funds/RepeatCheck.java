@@ -9,6 +9,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -87,7 +88,8 @@ final class RepeatCheck {
 
     /** A FIX engine may pull under the id of the quote that was just rejected. The receipt stays that quote's. */
     void unmarkIfPullOfRejected(Request request) {
-        Receipt receipt = request.isPull() && request.get(OrderField.ID_APART) != 0 ? earlier(request) : null;
+        boolean isMeantAsPull = request.isPull() && Quotes.verdict(request) == null;
+        Receipt receipt = isMeantAsPull && request.get(OrderField.ID_APART) != 0 ? earlier(request) : null;
         if (receipt != null && receipt.fate().state() == Fate.State.REJECTED && !isCopy(request, receipt)) {
             request.with(RequestOptions.NONE);
         }

@@ -137,7 +137,7 @@ public final class Run {
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
-        treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.halts());
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer, ordered) : null;
         upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
         Grace grace = new Grace(world, scenario, cluster);

@@ -35,13 +35,15 @@ final class Treasurer {
     private final RandomGenerator random;
     private final int accounts;
     private final int assets;
+    private final boolean expectsHalts;
     private final Map<Integer, Long> netDeposits = new TreeMap<>();
     private int batches;
     private int sending;
     private boolean stopped;
 
-    Treasurer(World world, Scenario scenario, Blueprint blueprint, Evidence evidence) {
+    Treasurer(World world, Scenario scenario, Blueprint blueprint, Evidence evidence, boolean expectsHalts) {
         this.world = world;
+        this.expectsHalts = expectsHalts;
         this.evidence = evidence;
         host = world.host("treasurer");
         random = world.newRandom();
@@ -150,7 +152,8 @@ final class Treasurer {
                     if (failure == null) {
                         done.accept(result);
                     } else if (timedOut(failure)
-                            || (failure.getCause() instanceof ClientException refusal
+                            || (expectsHalts
+                                    && failure.getCause() instanceof ClientException refusal
                                     && refusal.reason() == Reason.VENUE_HALTED)) {
                         sendUntilDecided(batch, done);
                     } else {

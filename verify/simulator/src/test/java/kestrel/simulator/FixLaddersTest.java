@@ -123,6 +123,19 @@ class FixLaddersTest extends FixScene {
     }
 
     @Test
+    void theCopyOfAnotherQuoteUnderARejectedIdLeavesTheLadder() {
+        ann.send(quote(1, 1, 10)).sync();
+        ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));
+        ann.send(quote(2, 1, 11)).sync();
+        ask(client -> client.operate(new SetPairState(0, PairState.OPEN)));
+
+        assertThat(ann.send(quote(2, 1, 12).replace("35=i", "35=i|43=Y|122=20200101-00:00:00.000"))
+                        .sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=b|297=5"));
+        assertThat(labelsOf(1)).isNotEmpty();
+    }
+
+    @Test
     void aPullMayHaveTheIdOfARejectedQuote() {
         ann.send(quote(1, 1, 10)).sync();
         ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));

@@ -445,7 +445,7 @@ class SicknessTest {
             List<Trader> traders = List.of(
                     new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 0),
                     new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 1));
-            new Treasurer(world, scenario, blueprint, evidence)
+            new Treasurer(world, scenario, blueprint, evidence, false)
                     .openAccounts(() -> traders.forEach(trader -> trader.trade(true)));
             pass(1);
         }

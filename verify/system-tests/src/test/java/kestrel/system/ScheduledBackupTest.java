@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,6 +60,24 @@ class ScheduledBackupTest {
             ClusterFolder.deleteTree(archive);
             assertThat(restored.succeed("trades")).startsWith(trades).isNotEqualTo(trades);
             restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void aLedgerThatIsOnlyAwayIsNoGapToABackup() throws IOException {
+        Path archive = files.resolve("old/archive");
+        try (TestCluster old = start("--set=restore_copy_bytes=0")) {
+            old.succeed("backup");
+            old.succeed("down");
+        }
+        Invocation.in(files.resolve("new"), "restore", "--from=" + archive).output();
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            Files.move(archive, files.resolve("away"));
+            // Only the first up looks for the old archive.
+            restored.handle.start(restored.folder.names(), Duration.ofMinutes(2));
+
+            Invocation backup = restored.run("backup", "--to=" + files.resolve("saved"));
+            assertThat(backup.err()).contains("could not be finished", "cannot be read at position 0");
         }
     }
 

@@ -36,7 +36,7 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk, to storage that the old cluster was moved from by hand, to the folder of a member that has been replaced, or to a discarded standby's archive with the promoted one's number. So they may if a venue opened `--without-notice` while the old archive was away, and that archive is restored again. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
+| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk. With one host's archive, `restore` advises `--without-notice`, and not the safer second `--archive`. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
 | Archives | A host that never got `archive.toml` after a move to a bucket goes unnoticed. `down`'s own read has no time limit. A restored venue whose old archive expired the uncopied files passed `audit` (seen once). Storage that was never mounted cannot be told from a host's own folder. With `archive_funds_days = 0`, two `backup --to` may displace the pin that `shard rebuild` needs. The transfer lane's checkpoints are not inherited. If all old hosts are lost before a new twin has copied anything, reads name the gap, but no alarm does |
 | The standby | A member that is healed onto a spare without `witness.toml` leases only from the standby. With the standby away and all three members restarted, reads of the ledger fail at any transfer. A balance changes before the standby has the transfer |
 | Funds members | Two wrong wall clocks, or two commits that are delayed by over 5 s, can lengthen the lease of two members. `restart` and `process remove` take a silent process for dead from any host. Just after a cut of 30 s, the lease of two members may be over at once. A lagging peer may still give a member an older snapshot than its log's start |

@@ -70,9 +70,6 @@ A funds follower that catches up on more log than its budget can take it faster 
 
 ## Explained, and not bugs
 
-**The checker held up `chaos settlement-lag` for 7 minutes** at a load average of 80 to 120, with the sender far behind its schedule. Two of its account threads were busy all that time, and the cluster's notes show nothing.
-Each read is compared with all of its account's undecided effects, which is the likely cause.
-
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
 

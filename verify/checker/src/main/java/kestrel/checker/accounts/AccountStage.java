@@ -1,8 +1,7 @@
 package kestrel.checker.accounts;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import kestrel.checker.Pool;
 import kestrel.checker.Promise;
@@ -11,6 +10,7 @@ import kestrel.checker.Violations;
 import kestrel.checker.recording.Header;
 import kestrel.checker.recording.Sink;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The second stage, for some of the accounts. It sweeps through the ticks behind the pair stages, where all that could
@@ -54,7 +54,9 @@ public final class AccountStage implements Sink {
 
     private final PriorityQueue<Question> toStart = new PriorityQueue<>(Comparator.comparingLong(q -> q.startTick));
     private final PriorityQueue<Question> toJudge = new PriorityQueue<>(Comparator.comparingLong(q -> q.endTick));
-    private final Long2ObjectHashMap<List<Question>> started = new Long2ObjectHashMap<>();
+    /** Kept from an account's first question until it has neither an open one nor an uncertain effect. */
+    private final Long2ObjectHashMap<Doubts> asked = new Long2ObjectHashMap<>();
+
     private int effects;
     private long now;
     private long blindThrough = -1;
@@ -167,9 +169,9 @@ public final class AccountStage implements Sink {
         }
         ids.possible(effect);
         joinUncertain(effect);
-        List<Question> questions = started.isEmpty() ? null : started.get(effect.account);
-        for (int i = 0; questions != null && i < questions.size(); i++) {
-            questions.get(i).uncertain(effect);
+        Doubts doubts = asked.get(effect.account);
+        if (doubts != null) {
+            doubts.becomePossible(effect);
         }
         schedule(effect, effect.certainTick, CERTAIN);
     }
@@ -196,6 +198,11 @@ public final class AccountStage implements Sink {
             violations.add(Promise.UNIQUE_IDS, effect + " was accepted while its id named an open order");
         }
         leaveUncertain(effect);
+        Doubts doubts = asked.get(effect.account);
+        if (doubts != null) {
+            doubts.certain.add(effect);
+            dropIfIdle(effect.account, doubts);
+        }
         if (OrderIds.endsAnOrder(effect)) {
             schedule(effect, effect.toldTick, TOLD);
         } else {
@@ -248,30 +255,46 @@ public final class AccountStage implements Sink {
     }
 
     private void start(Question question) {
-        question.start(balances, ids);
         Effect member = uncertain.get(question.account);
-        if (member != null) {
-            Effect effect = member;
-            do {
-                question.uncertain(effect);
-                effect = effect.nextOfAccount;
-            } while (!effect.equals(member));
+        Doubts doubts = asked.get(question.account);
+        if (doubts == null) {
+            doubts = new Doubts();
+            asked.put(question.account, doubts);
+            for (Effect effect = member; effect != null; effect = nextInRing(effect, member)) {
+                doubts.becomePossible(effect);
+            }
         }
-        started.computeIfAbsent(question.account, (long account) -> new ArrayList<>())
-                .add(question);
+        question.start(balances, ids, doubts);
+        for (Effect effect = member; effect != null && question.isCurious(); effect = nextInRing(effect, member)) {
+            question.uncertain(effect);
+        }
+        if (question.isCurious()) {
+            doubts.curious.add(question);
+        }
+        doubts.openQuestions++;
         toJudge.add(question);
     }
 
-    private void judge(Question question) {
-        List<Question> questions = started.get(question.account);
-        if (questions != null && questions.remove(question) && questions.isEmpty()) {
-            started.remove(question.account);
+    private static @Nullable Effect nextInRing(Effect effect, @Nullable Effect first) {
+        return effect.nextOfAccount.equals(first) ? null : effect.nextOfAccount;
+    }
+
+    private void dropIfIdle(long account, Doubts doubts) {
+        if (doubts.openQuestions == 0 && !uncertain.containsKey(account)) {
+            asked.remove(account);
         }
+    }
+
+    private void judge(Question question) {
+        Doubts doubts = Objects.requireNonNull(asked.get(question.account));
+        doubts.curious.remove(question);
+        doubts.openQuestions--;
+        dropIfIdle(question.account, doubts);
         if (question.startTick <= blindThrough) {
             inconclusive++;
             return;
         }
-        question.judge(violations);
+        question.judge(violations, doubts);
         if (question instanceof BalanceRead) {
             reads++;
         }

@@ -8,6 +8,7 @@ import kestrel.checker.Promise;
 import kestrel.checker.Violations;
 import kestrel.checker.recording.Header;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read must equal what was certain at its start, plus some of what was in flight. With little in flight every legal
@@ -26,21 +27,13 @@ public final class BalanceRead extends Question {
         long fall;
         long rise;
 
-        void mayMove(long units) {
-            // Sums of locks that are taken and released in turn can exceed any balance.
-            if (units < 0) {
-                fall = saturated(fall - units);
-            } else {
-                rise = saturated(rise + units);
-            }
+        void mayMove(int figure, Swing possibleAtEnd, Swing certainAtStart) {
+            fall = possibleAtEnd.without(certainAtStart, figure + Swing.FALL);
+            rise = possibleAtEnd.without(certainAtStart, figure + Swing.RISE);
         }
 
         boolean inBounds() {
             return read >= 0 && (read >= certain ? read - certain <= rise : certain - read <= fall);
-        }
-
-        private static long saturated(long sum) {
-            return sum < 0 ? Long.MAX_VALUE : sum;
         }
 
         @Override
@@ -53,6 +46,10 @@ public final class BalanceRead extends Question {
         final Figure total = new Figure();
         final Figure available = new Figure();
         boolean checked;
+
+        /** Null for an asset that was neither read nor held at the start, whose zeros are within any bounds. */
+        @Nullable
+        Swing certainAtStart;
     }
 
     private final long[] rows;
@@ -84,7 +81,7 @@ public final class BalanceRead extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids) {
+    void start(Balances balances, OrderIds ids, Doubts doubts) {
         for (int row = 0; row < rows.length; row += ROW_WORDS) {
             Holding holding = holding((int) rows[row]);
             holding.checked = true;
@@ -96,29 +93,30 @@ public final class BalanceRead extends Question {
             holding.total.certain = balances.rows.get(row, Balances.TOTAL);
             holding.available.certain = balances.rows.get(row, Balances.AVAILABLE);
         });
+        holdings.forEachInt((asset, holding) -> holding.certainAtStart = doubts.certain.soFar(asset));
     }
 
     @Override
     void uncertain(Effect effect) {
-        Holding paying = holding(effect.payingAsset);
-        Holding receiving = holding(effect.receivingAsset);
-        paying.total.mayMove(-effect.paid);
-        paying.available.mayMove(-effect.locked - effect.strayLock);
-        paying.available.mayMove(Math.max(0, effect.released - effect.locked));
-        receiving.total.mayMove(effect.received);
-        receiving.available.mayMove(effect.received);
-        receiving.available.mayMove(-effect.strayLock);
-        if (inFlight.size() <= MAX_EFFECTS_TO_COMBINE) {
-            inFlight.add(effect.copy());
-            moving.add(paying);
-            moving.add(receiving);
-        }
+        inFlight.add(effect.copy());
+        moving.add(holding(effect.payingAsset));
+        moving.add(holding(effect.receivingAsset));
     }
 
     @Override
-    void judge(Violations violations) {
+    boolean isCurious() {
+        return inFlight.size() <= MAX_EFFECTS_TO_COMBINE;
+    }
+
+    @Override
+    void judge(Violations violations, Doubts doubts) {
         for (var entry : holdings.entrySet()) {
             Holding holding = entry.getValue();
+            if (holding.certainAtStart != null) {
+                Swing possible = doubts.possible.soFar(entry.getKey());
+                holding.total.mayMove(Swing.TOTAL, possible, holding.certainAtStart);
+                holding.available.mayMove(Swing.AVAILABLE, possible, holding.certainAtStart);
+            }
             if (holding.checked && !(holding.total.inBounds() && holding.available.inBounds())) {
                 violations.add(
                         Promise.BALANCE_READ,

@@ -37,7 +37,7 @@ final class FundsRejection extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids) {
+    void start(Balances balances, OrderIds ids, Doubts doubts) {
         needs.forEach(need -> need.leastAvailable = balances.get(account, need.asset, Balances.AVAILABLE));
     }
 
@@ -51,11 +51,20 @@ final class FundsRejection extends Question {
     }
 
     @Override
-    void judge(Violations violations) {
-        if (needs.stream().allMatch(need -> need.leastAvailable >= need.units)) {
+    boolean isCurious() {
+        return hadEnough();
+    }
+
+    @Override
+    void judge(Violations violations, Doubts doubts) {
+        if (hadEnough()) {
             violations.add(
                     Promise.JUSTIFIED_REJECTION,
                     "account " + account + " request " + id + " was turned down as insufficient_funds, but " + needs);
         }
+    }
+
+    private boolean hadEnough() {
+        return needs.stream().allMatch(need -> need.leastAvailable >= need.units);
     }
 }

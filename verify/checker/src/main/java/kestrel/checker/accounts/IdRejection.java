@@ -14,7 +14,7 @@ final class IdRejection extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids) {
+    void start(Balances balances, OrderIds ids, Doubts doubts) {
         mayHaveBeenOpen = ids.mayBeOpen(account, id);
     }
 
@@ -24,7 +24,12 @@ final class IdRejection extends Question {
     }
 
     @Override
-    void judge(Violations violations) {
+    boolean isCurious() {
+        return !mayHaveBeenOpen;
+    }
+
+    @Override
+    void judge(Violations violations, Doubts doubts) {
         if (!mayHaveBeenOpen) {
             violations.add(
                     Promise.JUSTIFIED_REJECTION,

@@ -16,10 +16,13 @@ abstract class Question {
     }
 
     /** Notes what was certain at the start. */
-    abstract void start(Balances balances, OrderIds ids);
+    abstract void start(Balances balances, OrderIds ids, Doubts doubts);
 
     /** Notes an effect that the answer may or may not reflect. The object is reused afterwards. */
     abstract void uncertain(Effect effect);
 
-    abstract void judge(Violations violations);
+    /** Whether a further call of {@link #uncertain} could change the verdict. */
+    abstract boolean isCurious();
+
+    abstract void judge(Violations violations, Doubts doubts);
 }

@@ -1,0 +1,27 @@
+package kestrel.checker.accounts;
+
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The running sums of some of one account's effects, for each asset. */
+final class Swings {
+    private static final Swing NONE = new Swing();
+
+    private final Int2ObjectHashMap<Swing> assets = new Int2ObjectHashMap<>();
+
+    void add(Effect effect) {
+        Swing paying = assets.computeIfAbsent(effect.payingAsset, (int _) -> new Swing());
+        Swing receiving = assets.computeIfAbsent(effect.receivingAsset, (int _) -> new Swing());
+        paying.mayMove(Swing.TOTAL, -effect.paid);
+        paying.mayMove(Swing.AVAILABLE, -effect.locked - effect.strayLock);
+        paying.mayMove(Swing.AVAILABLE, Math.max(0, effect.released - effect.locked));
+        receiving.mayMove(Swing.TOTAL, effect.received);
+        receiving.mayMove(Swing.AVAILABLE, effect.received);
+        receiving.mayMove(Swing.AVAILABLE, -effect.strayLock);
+    }
+
+    /** Later effects do not change the answer. */
+    Swing soFar(int asset) {
+        Swing swing = assets.get(asset);
+        return swing == null ? NONE : swing.copy();
+    }
+}

@@ -14,4 +14,4 @@
 
 **Cost.** If the only copy of a file is lost before it has been copied, backups wait until the operator says so.
 
-**Left.** Checkpoints are not waited for. Nor are the very first files of a log that expires.
+**Later.** [The count was not enough](old-archive-was-called-copied-without-its-oldest-files.md).

@@ -16,7 +16,6 @@ import kestrel.log.Mark;
 import kestrel.log.RecordFile;
 import kestrel.log.Segments;
 import kestrel.pipeline.ArchiveReader.Start;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveLandmarks {
     private static final String FILE = "landmarks" + ArchiveVisits.MARK;
-    /** One file of each such span is remembered. The archive is kept that much longer than its days, so none of those goes unnoticed. */
-    private static final long SPAN_MICROS = Tuning.CHECKPOINT_MICROS;
-
-    private record Landmark(Cursor start, long micros) {
-        long span() {
-            return micros / SPAN_MICROS;
-        }
-
-        long position() {
-            return start.position();
-        }
-    }
 
     private final Archive archive;
     private final Folder marks;
@@ -81,7 +68,7 @@ final class ArchiveLandmarks {
     private @Nullable Cursor oldestWanted(ArchivePolicy policy) {
         // A bucket's lifecycle rule leaves no mark, so age alone excuses a file there.
         Cursor seen = read().stream()
-                .filter(landmark -> archive.changesFiles() || landmark.micros >= policy.expiredMicros())
+                .filter(landmark -> archive.changesFiles() || landmark.micros() >= policy.expiredMicros())
                 .map(Landmark::start)
                 .findFirst()
                 .orElse(null);
@@ -102,22 +89,23 @@ final class ArchiveLandmarks {
                 .forEach(landmark -> bySpan.merge(
                         landmark.span(), landmark, BinaryOperator.minBy(comparingLong(Landmark::position))));
         List<Landmark> kept = new ArrayList<>(bySpan.values());
-        while (kept.size() > 1 && kept.get(1).micros < policy.expiredMicros()) {
+        while (kept.size() > 1 && kept.get(1).micros() < policy.expiredMicros()) {
             kept.removeFirst();
         }
         if (!kept.equals(before)) {
-            Encoder out = new Encoder().list(kept, (landmark, to) -> landmark.start.write(to.varint(landmark.micros)));
+            Encoder out =
+                    new Encoder().list(kept, (landmark, to) -> landmark.start().write(to.varint(landmark.micros())));
             write(() -> RecordFile.replace(marks, FILE, out));
         }
     }
 
     /** For an archive that has no hole from a file on. The copy then answers for what it was given, as for what it recorded. */
     void onWholeFrom(ArchivePolicy policy, Cursor first) {
-        Landmark landmark = policy.expires() ? landmarkAt(archive.segments(), first.position()) : null;
-        if (landmark != null && landmark.micros + 1 < sinceMicros) {
+        Landmark landmark = policy.expires() ? Landmark.at(archive.segments(), first.position()) : null;
+        if (landmark != null && landmark.micros() + 1 < sinceMicros) {
             write(() -> {
-                since.set(landmark.micros + 1);
-                sinceMicros = landmark.micros + 1;
+                since.set(landmark.micros() + 1);
+                sinceMicros = landmark.micros() + 1;
             });
         }
     }
@@ -127,7 +115,7 @@ final class ArchiveLandmarks {
         Segments files = archive.segments();
         List<Long> starts = List.copyOf(files.starts());
         List<Landmark> found = new ArrayList<>();
-        Landmark next = starts.isEmpty() ? null : landmarkAt(files, starts.getFirst());
+        Landmark next = starts.isEmpty() ? null : Landmark.at(files, starts.getFirst());
         while (next != null) {
             found.add(next);
             next = firstAfter(files, starts, Math.max(knownSpan, next.span()));
@@ -140,7 +128,7 @@ final class ArchiveLandmarks {
         for (int low = 1, high = starts.size() - 1; low <= high; ) {
             // The last file comes first, since it nearly always shows that there is nothing to find.
             int middle = found == null ? high : (low + high) >>> 1;
-            Landmark landmark = landmarkAt(files, starts.get(middle));
+            Landmark landmark = Landmark.at(files, starts.get(middle));
             if (landmark != null && landmark.span() > span) {
                 found = landmark;
                 high = middle - 1;
@@ -149,12 +137,6 @@ final class ArchiveLandmarks {
             }
         }
         return found;
-    }
-
-    private static @Nullable Landmark landmarkAt(Segments files, long position) {
-        Cursor start = files.startCursor(position);
-        long micros = start == null ? Long.MAX_VALUE : ArchivePolicy.microsAt(files, start);
-        return start == null || micros == Long.MAX_VALUE ? null : new Landmark(start, micros);
     }
 
     private List<Landmark> read() {

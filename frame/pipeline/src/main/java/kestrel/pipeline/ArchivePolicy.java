@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long expiredMicros, long sinceMicros) {
     private static final long NOTHING = Long.MAX_VALUE;
-    private static final int PROBE_BYTES = 4096;
 
     /** The policy that keeps only what this copy answers for. */
     ArchivePolicy owed() {
@@ -87,7 +86,7 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         for (int low = 0, high = starts.size() - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
             Cursor start = files.startCursor(starts.get(middle));
-            if (start != null && (start.position() <= bySize || microsAt(files, start) < expiredMicros)) {
+            if (start != null && (start.position() <= bySize || Landmark.microsAt(files, start) < expiredMicros)) {
                 found = start;
                 low = middle + 1;
             } else {
@@ -106,14 +105,6 @@ record ArchivePolicy(boolean forGood, Tuning tuning, ArchiveScope scope, long ex
         long end = files.fileEnd(Long.MAX_VALUE);
         return end
                 - (roomy ? mostBytes : Math.min(mostBytes, (end - files.starts().first()) / 2));
-    }
-
-    /** The time of a file's first entry, or {@link Long#MAX_VALUE} if that cannot be read. It blocks. */
-    static long microsAt(Segments files, Cursor start) {
-        Block block = new Block(0);
-        return files.readAfter(start, Long.MAX_VALUE, PROBE_BYTES, block)
-                ? Stamp.micros(new Entry().read(block, start.position()).stamp())
-                : Long.MAX_VALUE;
     }
 
     /** Whether it keeps a record whose start is not the log's origin for ever. */

@@ -37,6 +37,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.platform.DiskFile;
@@ -123,8 +124,16 @@ final class Bucket {
 
     /** The names of the objects under a folder that sort after {@code after}, which may be empty. */
     List<String> list(String folder, String after) {
+        return list(folder, after, (name, _) -> name);
+    }
+
+    List<Map.Entry<String, Long>> sizes(String folder) {
+        return list(folder, "", (name, object) -> Map.entry(name, Long.valueOf(object.content("Size"))));
+    }
+
+    private <T> List<T> list(String folder, String after, BiFunction<String, XmlElement, T> describe) {
         String start = key(folder.isEmpty() ? "" : folder + "/");
-        List<String> names = new ArrayList<>();
+        List<T> objects = new ArrayList<>();
         // A page may be empty without being the last, so only the server's token can say where the next one starts.
         Set<String> tokens = new HashSet<>();
         String token = "";
@@ -133,7 +142,8 @@ final class Bucket {
             token = repeat("list", folder, () -> {
                 XmlElement page = listPage(start, after, last);
                 page.childrenWithName("Contents")
-                        .forEach(object -> names.add(object.content("Key").substring(start.length())));
+                        .forEach(object ->
+                                objects.add(describe.apply(object.content("Key").substring(start.length()), object)));
                 boolean more = page.content("IsTruncated").equals("true");
                 String next = more ? page.content("NextContinuationToken") : "";
                 if (more && (next.isEmpty() || !tokens.add(next))) {
@@ -142,7 +152,7 @@ final class Bucket {
                 return next;
             });
         } while (!token.isEmpty());
-        return names;
+        return objects;
     }
 
     private XmlElement listPage(String start, String after, String token) throws IOException {

@@ -88,6 +88,13 @@ public final class BucketDisk implements Disk {
                 .toList();
     }
 
+    /** Of a folder's stored files, by name. Opening each would cost a request. */
+    public Map<String, Long> sizes(String folder) {
+        Map<String, Long> sizes = new HashMap<>();
+        bucket().sizes(folder).forEach(file -> sizes.put(file.getKey(), file.getValue()));
+        return sizes;
+    }
+
     @Override
     public void forgetListing(String folder) {
         lanes.get().listings.remove(folder);

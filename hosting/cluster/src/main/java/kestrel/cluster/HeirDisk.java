@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -11,9 +13,12 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import kestrel.log.Archive;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.log.Segments;
+import kestrel.pipeline.Landmark;
 import kestrel.platform.Disk;
 import kestrel.platform.DiskFile;
 
@@ -28,21 +33,27 @@ public final class HeirDisk implements Disk {
     /** Has an empty file for each segment that no old archive had whole when it was copied. */
     private static final String DAMAGED = COPIED + "/damaged";
 
+    private static final long REMEASURE_NANOS = 60_000_000_000L;
+
     private final Disk own;
     private final Folder top;
     final InheritedFiles inherited;
     private final Set<String> pending = ConcurrentHashMap.newKeySet();
     private final Set<String> deleted = ConcurrentHashMap.newKeySet();
 
-    /** By folder, how many segments the restore found. */
-    private final Map<String, Long> segmentCounts;
+    /** By folder, what the restore found of each log. */
+    private final Map<String, Stretches> found;
+
+    private final Map<String, Long> measuredAtNanos = new ConcurrentHashMap<>();
+    private final long recordMicros;
 
     public HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited) {
         this(own, heir, inherited, Map.of());
     }
 
-    HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, Long> segmentCounts) {
-        this.segmentCounts = segmentCounts;
+    HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, Stretches> found) {
+        this.found = found;
+        recordMicros = heir.tuning().recordMicros();
         this.own = own;
         top = new Folder(own, "", heir.id(), HistoryTags.ofFiled(heir.history()));
         this.inherited = inherited;
@@ -54,10 +65,10 @@ public final class HeirDisk implements Disk {
         return inherited.limits.keySet().stream().filter(this::isPending).toList();
     }
 
-    /** Those of them that no old archive in reach shows. */
+    /** Those of them of which the old archives in reach lack some, or all. */
     public List<String> absentFolders() {
         return pendingFolders().stream()
-                .filter(folder -> inherited.names(folder).isEmpty())
+                .filter(folder -> inherited.names(folder).isEmpty() || !isInReach(folder, wantedFrom(folder)))
                 .toList();
     }
 
@@ -95,27 +106,67 @@ public final class HeirDisk implements Disk {
                 .toList();
     }
 
+    /** The folder of the log that an index or checkpoints belong to. */
+    public static String logOf(String folder) {
+        return folder.replaceAll("^.*/|-index$", "");
+    }
+
     /** Copies the rest of a folder, and returns false if the old archives in reach lack some of it. Processes that do it at once share the work by chance. */
     public boolean copyRest(String folder, String process) {
         List<String> names = new ArrayList<>(inherited.names(folder).reversed());
-        if (names.isEmpty() || lacksSegments(folder)) {
+        NavigableSet<Long> starts = inherited.log(folder).starts();
+        // The file before a hole may be longer in the archive that is away.
+        if (!starts.isEmpty() && !isInReach(folder, Math.max(starts.first(), wantedFrom(folder)))) {
             return false;
         }
-        Collections.shuffle(names.subList(0, names.size() - 1));
-        names.forEach(name -> copy(folder, name, process));
-        own.syncFolder(folder);
+        if (!names.isEmpty()) {
+            Collections.shuffle(names.subList(0, names.size() - 1));
+            names.removeAll(Set.copyOf(own.list(folder)));
+            names.forEach(name -> copy(folder, name, process));
+            own.syncFolder(folder);
+        } else if (!found.containsKey(folder)) {
+            return false;
+        }
+        // An archive that alone has part of a log may alone have its index and checkpoints.
+        String log = logOf(folder);
+        if (isPending(log) && !(log.equals(folder) ? hasAll(log) : isInReach(log, wantedFrom(log)))) {
+            return false;
+        }
         touch(mark(folder), process);
         return true;
     }
 
-    /** Whether some that the restore found are out of reach. Those of a record that expires may have gone from its start. */
-    private boolean lacksSegments(String folder) {
-        Segments log = new Segments(new Folder(this, folder, top.clusterId()));
-        NavigableSet<Long> starts = log.starts().headSet(inherited.limit(folder), false);
-        return starts.size() < segmentCounts.getOrDefault(folder, 0L)
-                && starts.stream()
-                        .skip(folder.equals(ArchivePlace.LEDGER) ? 0 : 1)
-                        .anyMatch(start -> log.fileEnd(start - 1) < start);
+    private boolean isInReach(String log, long from) {
+        Stretches wanted = found.get(log);
+        if (wanted == null) {
+            return true;
+        }
+        Stretches old = inherited.stretches(log);
+        Segments copied = new Segments(top.in(log));
+        return wanted.areHeldFrom(from, at -> Math.max(old.endFrom(at), copied.fileEnd(at)));
+    }
+
+    /** Whether this archive by itself has all that the restore found, and that has not expired since. */
+    private boolean hasAll(String log) {
+        Stretches wanted = found.get(log);
+        own.forgetListing(log);
+        return wanted == null || wanted.areHeldFrom(wantedFrom(log), new Segments(top.in(log))::fileEnd);
+    }
+
+    /** Only this venue's own expiry counts. What one old archive has dropped, another may still have. */
+    private long wantedFrom(String log) {
+        if (log.equals(ArchivePlace.LEDGER)) {
+            return 0;
+        }
+        Archive archive = new Archive(top.in(log), "");
+        Segments files = archive.segments();
+        Cursor first = files.starts().isEmpty()
+                ? null
+                : files.startCursor(files.starts().first());
+        long expiredMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - recordMicros;
+        return Math.max(
+                archive.droppedBefore().position(),
+                first != null && Landmark.microsAt(files, first) < expiredMicros ? first.position() : 0);
     }
 
     /** Copies a file unless it is here, and returns the bytes written. The caller syncs the folder. */
@@ -233,16 +284,25 @@ public final class HeirDisk implements Disk {
         return own.capacityBytes();
     }
 
-    /** A log's very first file is copied last, so it says as much as the mark. Earlier builds named that after the folder's last part. */
+    /** Earlier builds named the mark after the folder's last part. */
     private boolean isPending(String folder) {
         if (pending.contains(folder)
-                && (own.exists(mark(folder))
-                        || own.exists(COPIED + "/" + nameOf(folder))
-                        || own.exists(new Folder(own, folder, 0).numbered(0, ".segment")))) {
+                && (own.exists(mark(folder)) || own.exists(COPIED + "/" + nameOf(folder)) || isFilled(folder))) {
             pending.remove(folder);
             own.forgetListing(folder);
         }
         return pending.contains(folder);
+    }
+
+    /** As by the other twin, which leaves no mark. A copy from an old archive ends with the very first file, but a twin's begins with it. */
+    private boolean isFilled(String folder) {
+        Long measuredAt = measuredAtNanos.get(folder);
+        if ((measuredAt != null && System.nanoTime() - measuredAt < REMEASURE_NANOS)
+                || !own.exists(top.in(folder).numbered(0, ".segment"))) {
+            return false;
+        }
+        measuredAtNanos.put(folder, System.nanoTime());
+        return hasAll(folder);
     }
 
     private boolean isInherited(String path) {

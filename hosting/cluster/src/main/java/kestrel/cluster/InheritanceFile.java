@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
@@ -84,8 +85,12 @@ public final class InheritanceFile {
         heir.unsettledFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
         toml.append("\n[segments]\n");
-        heir.pendingFolders()
-                .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.segmentCount(folder) + "\n"));
+        for (String folder : heir.pendingFolders()) {
+            if (HeirDisk.logOf(folder).equals(folder)) {
+                toml.append(quoted(folder) + " = "
+                        + quoted(heir.inherited.stretches(folder).toString()) + "\n");
+            }
+        }
         try {
             DurableFiles.replace(file, toml.toString(), DurableFiles.PRIVATE);
         } catch (IOException e) {
@@ -126,13 +131,18 @@ public final class InheritanceFile {
                 own,
                 cluster.file(),
                 new InheritedFiles(
-                        archives, numbers(toml.table("limits")), cluster.file().id(), true),
-                toml.has("segments") ? numbers(toml.table("segments")) : Map.of());
+                        archives,
+                        byFolder(toml.table("limits"), TomlFile::number),
+                        cluster.file().id(),
+                        true),
+                toml.has("segments")
+                        ? byFolder(toml.table("segments"), (table, log) -> Stretches.parse(table.text(log)))
+                        : Map.of());
     }
 
-    private static Map<String, Long> numbers(TomlFile table) {
-        Map<String, Long> byFolder = new LinkedHashMap<>();
-        table.keys().forEach(folder -> byFolder.put(folder, table.number(folder)));
+    private static <T> Map<String, T> byFolder(TomlFile table, BiFunction<TomlFile, String, T> value) {
+        Map<String, T> byFolder = new LinkedHashMap<>();
+        table.keys().forEach(folder -> byFolder.put(folder, value.apply(table, folder)));
         return byFolder;
     }
 

@@ -5,16 +5,19 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import kestrel.bucket.BucketDisk;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.DiskCopy;
@@ -165,8 +168,27 @@ public final class InheritedFiles {
         return Math.min(limit(folder), Objects.requireNonNullElse(starts.higher(start), Long.MAX_VALUE));
     }
 
-    int segmentCount(String folder) {
-        return log(folder).starts().headSet(limit(folder)).size();
+    /** What the archives in reach have of a log before its limit, judged by the files' sizes. */
+    public Stretches stretches(String folder) {
+        Stretches all = new Stretches();
+        disks(folder)
+                .map(archive -> orElse(() -> segmentSizes(archive, folder), new TreeMap<Long, Long>()))
+                .forEach(sizes -> sizes.forEach((start, size) -> all.add(
+                        start,
+                        Math.min(start + size - Segments.HEADER_BYTES, end(folder, sizes.navigableKeySet(), start)))));
+        return all;
+    }
+
+    private NavigableMap<Long, Long> segmentSizes(Disk archive, String folder) {
+        Segments log = new Segments(new Folder(archive, folder, clusterId));
+        Map<String, Long> listed =
+                archive instanceof BucketDisk bucket && !log.starts().isEmpty() ? bucket.sizes(folder) : Map.of();
+        NavigableMap<Long, Long> sizes = new TreeMap<>();
+        for (long start : log.starts().headSet(limit(folder))) {
+            Long size = listed.get(log.path(start).substring(folder.length() + 1));
+            sizes.put(start, size != null ? size : Segments.HEADER_BYTES + log.fileEnd(start) - start);
+        }
+        return sizes;
     }
 
     long limit(String folder) {

@@ -92,8 +92,7 @@ public final class Caretaker {
         ArchivePlace place = new ArchivePlace(folder);
         if (place.openAsOwner() instanceof HeirDisk heir) {
             for (String pending : heir.pendingFolders()) {
-                String service =
-                        pending.replaceAll("^.*/|-index$", "").replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
+                String service = HeirDisk.logOf(pending).replace(ArchivePlace.LEDGER, ServiceNames.SETTLEMENT);
                 if (holds(vitals.get(), service) && place.isUsedBy(process) && heir.copyRest(pending, process)) {
                     notes.accept("has copied " + pending + " from the old archive");
                 }

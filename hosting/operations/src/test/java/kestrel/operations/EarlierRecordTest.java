@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,7 @@ class EarlierRecordTest {
     Path files = Path.of("");
 
     private Cursor start = Cursor.START;
+    private long firstStamp = Stamp.at(System.currentTimeMillis() * 1000);
 
     @BeforeEach
     void createHeir() {
@@ -147,6 +149,55 @@ class EarlierRecordTest {
         assertThat(readable(heirsArchive(), LEDGER)).isEqualTo(start);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordIsNotCopiedWhileTheOnlyArchiveWithItsStartOrAllOfAFileIsAway(boolean isCutShort) throws IOException {
+        write("a", SHARD, isCutShort ? 50 : 120, TAG);
+        write("b", SHARD, 120, TAG);
+        if (isCutShort) {
+            Files.write(file("a", SHARD, 1), Arrays.copyOf(Files.readAllBytes(file("a", SHARD, 1)), 500));
+        } else {
+            Files.delete(file("a", SHARD, 0));
+        }
+        String checkpoints = writeCheckpoints("a");
+        record("a", "b").handTo(heir(), 0);
+        Files.move(files.resolve("b"), files.resolve("away"));
+
+        assertThat(heirsArchive().copyRest(SHARD, "twin")).isFalse();
+        assertThat(heirsArchive().copyRest(checkpoints, "twin")).isFalse();
+        assertThat(heirsArchive().pendingFolders()).containsExactlyInAnyOrder(SHARD, checkpoints);
+        assertThat(heirsArchive().absentFolders()).containsExactly(SHARD);
+
+        Files.move(files.resolve("away"), files.resolve("b"));
+        assertThat(heirsArchive().copyRest(SHARD, "twin")).isTrue();
+        assertThat(heirsArchive().copyRest(checkpoints, "twin")).isTrue();
+        assertThat(readable(heirsArchive(), SHARD)).isEqualTo(start);
+    }
+
+    @Test
+    void aFirstFileFromTheOtherTwinDoesNotPassForTheWholeLog() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        record("a").handTo(heir(), 0);
+        Files.move(files.resolve("a"), files.resolve("twin"));
+
+        for (int index = 0; index < 2; index++) {
+            assertThat(heirsArchive().pendingFolders()).containsExactly(LEDGER);
+            Path file = ledgerFile("twin", index);
+            Files.copy(file, heir().archiveDir().resolve(LEDGER).resolve(file.getFileName()));
+        }
+        assertThat(heirsArchive().pendingFolders()).isEmpty();
+    }
+
+    @Test
+    void filesWhoseDaysAreOverAreNotWaitedFor() throws IOException {
+        firstStamp = 0;
+        write("a", SHARD, 120, TAG);
+        record("a").handTo(heir(), 0);
+        Files.delete(file("a", SHARD, 0));
+
+        assertThat(heirsArchive().copyRest(SHARD, "twin")).isTrue();
+    }
+
     @Test
     void aFileThatTheRestoreDidNotFindEitherIsNotWaitedFor() throws IOException {
         write("a", LEDGER, 120, TAG);
@@ -208,13 +259,10 @@ class EarlierRecordTest {
     @Test
     void copyingAShardsCheckpointsDoesNotPassForCopyingItsLog() {
         write("a", SHARD, 120, TAG);
-        Folder checkpoints = new Folder(new FolderDisk(files.resolve("a")), Checkpoints.FOLDER + "/" + SHARD, 0);
-        for (int micros = 1; micros <= 2; micros++) {
-            checkpoints.disk().create(checkpoints.numbered(micros, ".snapshot")).close();
-        }
+        String checkpoints = writeCheckpoints("a");
         record("a").handTo(heir(), 0);
 
-        assertThat(heirsArchive().copyRest(checkpoints.path(), "twin")).isTrue();
+        assertThat(heirsArchive().copyRest(checkpoints, "twin")).isTrue();
 
         assertThat(heirsArchive().pendingFolders()).containsExactly(SHARD);
     }
@@ -257,7 +305,7 @@ class EarlierRecordTest {
         try (LogFiles written =
                 new LogFiles(folder, Cursor.START, Tuning.DEFAULT.with(Setting.SEGMENT_BYTES, 4096), false)) {
             for (int entry = 1; entry <= entries; entry++) {
-                written.log.append(entry, new Decoder().wrap(new byte[90], 0, 90));
+                written.log.append(firstStamp + entry, new Decoder().wrap(new byte[90], 0, 90));
                 start = entry == 100 ? written.end() : start;
             }
         }
@@ -268,9 +316,21 @@ class EarlierRecordTest {
                 .scan(Cursor.START, Long.MAX_VALUE, new Block(4096));
     }
 
+    private String writeCheckpoints(String archive) {
+        Folder checkpoints = new Folder(new FolderDisk(files.resolve(archive)), Checkpoints.FOLDER + "/" + SHARD, 0);
+        for (int micros = 1; micros <= 2; micros++) {
+            checkpoints.disk().create(checkpoints.numbered(micros, ".snapshot")).close();
+        }
+        return checkpoints.path();
+    }
+
     private Path ledgerFile(String archive, int index) {
-        Path ledger = files.resolve(archive).resolve(LEDGER);
-        return ledger.resolve(FolderDisk.readOnly(ledger).list("").get(index));
+        return file(archive, LEDGER, index);
+    }
+
+    private Path file(String archive, String log, int index) {
+        Path folder = files.resolve(archive).resolve(log);
+        return folder.resolve(FolderDisk.readOnly(folder).list("").get(index));
     }
 
     private static void flip(Path file, int offset) throws IOException {

@@ -6,6 +6,6 @@
 
 **Cause.** A pull may have a rejected quote's id. A quote that is bound to fail, as each such copy is, also counted as a pull.
 
-**Fix.** Only a request that was meant as a pull has that exception. A QuoteCancel under such an id still has no receipt, so its copy acts again.
+**Fix.** Only a request that was meant as a pull has that exception.
 
 **Test.** `FixLaddersTest.theCopyOfAnotherQuoteUnderARejectedIdLeavesTheLadder`.

@@ -238,7 +238,7 @@ final class OrderEntry {
         } else if (ticket.id <= 0) {
             throw new Denied(Reason.BAD_ID);
         }
-        ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store.quoted, validUntil(message, ticket));
+        ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store, validUntil(message, ticket));
         if (ticket.quotes.placesLevels()) {
             offerOnceSafe(ticket);
         } else {
@@ -257,15 +257,23 @@ final class OrderEntry {
     /** What is said of a part must also be true of its first copy, whose fate is read unless it is given. */
     private void onPartAnswered(
             Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial, @Nullable Fate first) {
-        boolean mayRepeat =
-                denial == Reason.DUPLICATE_ID ? part.action == Action.QUOTE : denial != null && ticket.possDup;
-        if (first == null && mayRepeat) {
+        if (first == null && denial != null && denial != Reason.DUPLICATE_ID && ticket.possDup) {
             Request copy = new Request().copyFrom(part);
             askFate(() -> venue.client().fateOfFirst(copy), fate -> onPartAnswered(ticket, quotes, copy, denial, fate));
+        } else if (denial == Reason.REPEATED && (first == null || first.state() == Fate.State.UNKNOWN)) {
+            // Another message had the same id and terms, and its rejection stands.
+            Request copy = new Request().copyFrom(part).with(OrderField.ORIGIN, 0);
+            askFate(
+                    () -> venue.client().fateOfFirst(copy),
+                    fate -> onPartDecided(ticket, quotes, copy, Reason.DUPLICATE_ID, fate));
         } else {
-            quotes.onAnswer(part, denial, requireNonNullElse(first, Fate.UNKNOWN), store.quoted);
-            finishIfAnswered(ticket, quotes);
+            onPartDecided(ticket, quotes, part, denial, requireNonNullElse(first, Fate.UNKNOWN));
         }
+    }
+
+    private void onPartDecided(Ticket ticket, QuoteEntry quotes, Request part, @Nullable Reason denial, Fate first) {
+        quotes.onAnswer(part, denial, first, store.quoted);
+        finishIfAnswered(ticket, quotes);
     }
 
     private void finishIfAnswered(Ticket ticket, QuoteEntry quotes) {

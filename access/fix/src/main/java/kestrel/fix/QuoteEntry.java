@@ -21,16 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A MassQuote or a QuoteCancel on its way, which funds takes a pair at a time. It is answered once every part has been.
  *
- * <p>Each part is marked once, so funds answers a second copy with the first's fate. A copy whose first never came has prices from before
- * an outage, and the client may have cancelled everything since. So it fails as stale, and only pulls.
+ * <p>A copy of an accepted quote ends as too late. Each part is marked once, so a copy that is denied can be answered with its first's
+ * fate. One whose first never came has prices from before an outage, and the client may have cancelled everything since. So it fails as
+ * stale, and only pulls.
  */
 final class QuoteEntry {
     private final Ticket ticket;
     private final List<Part> parts;
     private final @Nullable Reason[] denials;
     private final BitSet unanswered = new BitSet();
-    /** The quotes whose id an earlier one has had on their pair. */
-    private final BitSet tooLate = new BitSet();
 
     private QuoteEntry(Ticket ticket, List<Part> parts) {
         this.ticket = ticket;
@@ -40,7 +39,7 @@ final class QuoteEntry {
     }
 
     /** @param protectUntil after when funds may have forgotten an earlier copy's protect, or zero */
-    static QuoteEntry read(Fields message, Ticket ticket, Markets markets, QuotedPairs quoted, long protectUntil) {
+    static QuoteEntry read(Fields message, Ticket ticket, Markets markets, MessageStore store, long protectUntil) {
         Support.check(message);
         boolean cancels = ticket.is(FIX44MsgTypes.QuoteCancel);
         QuoteMessage entries = new QuoteMessage(message, markets, cancels ? FIX44Tags.Symbol : FIX44Tags.QuoteEntryID);
@@ -48,7 +47,8 @@ final class QuoteEntry {
         if (cancelsAll == message.has(FIX44Tags.Symbol)) {
             throw new InvalidField(FIX44Tags.Symbol, cancelsAll ? Fault.VALUE : Fault.MISSING);
         } else if (cancelsAll) {
-            quoted.pairsOf(ticket.account)
+            store.quoted
+                    .pairsOf(ticket.account)
                     .forEach(pair -> entries.name(markets.pair(pair).name()));
         }
         List<Part> parts = entries.parts(ticket);
@@ -57,7 +57,10 @@ final class QuoteEntry {
             if (request.action == Action.PROTECT) {
                 request.with(request.options.withOnce().withValidUntil(protectUntil));
             } else {
-                request.with(request.options.withOnce()).with(OrderField.ID_APART, 1);
+                request.with(request.options.withOnce()).with(OrderField.ID_APART, Quotes.APART);
+                request.with(
+                        OrderField.ORIGIN,
+                        store.predatesOrigins(ticket.seq) ? 0 : Integer.toUnsignedLong(ticket.origin));
                 Quotes.failIfPlacing(request, ticket.possDup ? Reason.STALE : null);
             }
         }
@@ -86,16 +89,14 @@ final class QuoteEntry {
         return unanswered.isEmpty();
     }
 
-    /** @param first the fate of an earlier request with the part's id, which stands in for a denial */
+    /** @param first the fate of the part's first copy, which stands in for a denial. If that was accepted, its shard reports it */
     void onAnswer(Request answered, @Nullable Reason denial, Fate first, QuotedPairs quoted) {
-        boolean isRepeat =
-                first.state() != Fate.State.UNKNOWN && (first.reason() == null || denial != Reason.DUPLICATE_ID);
+        boolean isRepeat = first.state() != Fate.State.UNKNOWN;
         for (int i = unanswered.nextSetBit(0); i >= 0; i = unanswered.nextSetBit(i + 1)) {
             Request request = parts.get(i).request();
             if (request.pair == answered.pair && request.action == answered.action) {
                 unanswered.clear(i);
                 denials[i] = isRepeat ? first.reason() : denial;
-                tooLate.set(i, isRepeat && request.action == Action.QUOTE);
                 if (request.placesLevels()) {
                     quoted.onDecided(request, denial == null);
                 }
@@ -111,8 +112,6 @@ final class QuoteEntry {
             Reason denial = denials[i];
             if (denial != null) {
                 store.send(QuoteReports.denial(ticket, parts.get(i), denial));
-            } else if (tooLate.get(i)) {
-                store.send(QuoteReports.tooLate(ticket, parts.get(i)));
             }
             // A protect that is taken changes no price.
             if (parts.get(i).request().action == Action.QUOTE) {

@@ -70,10 +70,6 @@ final class QuoteReports {
                 textOf(ticket, reason) + " action=" + Words.of(part.request().action));
     }
 
-    static PlainMessage tooLate(Ticket ticket, QuoteMessage.Part part) {
-        return status(ticket.account, ticket.id, part.symbol(), REJECTED, Words.of(Outcome.TOO_LATE));
-    }
-
     /** A level that has not traded has no state in its reports, and its end has no quantity either. */
     static OrderState stateOf(Report level) {
         return level.order != null ? level.order : new OrderState("", level.levelPrice, level.quantity, 0, 0);

@@ -46,7 +46,7 @@ public enum OrderField implements Field {
     BY_VALUE(Part.TERMS, Rulebook.V0_6),
     /**
      * On a FIX quote, which is marked once. Engines count {@code QuoteID} apart from {@code ClOrdID}, so its id stays free for an order,
-     * and after a rejection for a pull.
+     * and after a rejection for a pull. It is {@link Quotes#APART}, which funds may change to {@link Quotes#APART_FROM_REJECTED}.
      */
     ID_APART(Part.TERMS, Rulebook.V0_6_0);
 

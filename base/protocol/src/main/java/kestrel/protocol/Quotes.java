@@ -11,6 +11,12 @@ public final class Quotes {
     /** The longest window of a maker's protection. It bounds the fills that a shard must remember. */
     public static final long MAX_WINDOW_MILLIS = 60_000;
 
+    /** The usual value of {@link OrderField#ID_APART}. */
+    public static final long APART = 1;
+
+    /** That of a pull under a rejected quote's id, whose receipt goes beside that quote's. */
+    public static final long APART_FROM_REJECTED = 2;
+
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     /** What would keep an order out is a quote's outcome, under the same name. */

@@ -169,11 +169,11 @@ final class Admission {
     /** For a request that has no answer and no {@link #fault}. Changes nothing if the verdict is to wait. */
     Verdict decide(Attachment from, Request request, boolean pastBarrier) {
         if (!request.isPlain()) {
-            receipts.unmarkIfPullOfRejected(request);
             Reason repeat = receipts.repeat(request);
             if (repeat != null) {
                 return answerDenied(from, request, repeat);
             }
+            receipts.placeReceipt(request);
             Reason unusable = TermsCheck.faultInFields(request, state.rules.active());
             if (unusable != null) {
                 return reject(from, request, unusable);

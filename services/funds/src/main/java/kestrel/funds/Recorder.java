@@ -15,6 +15,7 @@ import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Prompt;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -190,7 +191,11 @@ public final class Recorder {
         slice(shard).request(request);
         barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
-        noteOrigin(request);
+        if (hasOrigin(request)) {
+            noteOrigin(
+                    request,
+                    state.receipts.findPending(request.account, request.clientOrderId, Quotes.pairOf(request)));
+        }
         int nameCheck = (int) request.get(OrderField.NAME_CHECK);
         if (nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
@@ -213,16 +218,19 @@ public final class Recorder {
         Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
         state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);
-        noteOrigin(request);
+        if (hasOrigin(request)) {
+            noteOrigin(request, state.receipts.find(account, id));
+        }
     }
 
-    private void noteOrigin(Request request) {
+    private static boolean hasOrigin(Request request) {
+        return (int) request.get(OrderField.ORIGIN) < 0 && request.options.once();
+    }
+
+    private void noteOrigin(Request request, int receipt) {
         int origin = (int) request.get(OrderField.ORIGIN);
-        if (origin < 0 && request.options.once() && request.action != Action.QUOTE) {
-            int receipt = state.receipts.find(request.account, request.clientOrderId);
-            Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
-            state.receipts.noteOrigin(receipt, origin);
-        }
+        Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
+        state.receipts.noteOrigin(receipt, origin);
     }
 
     void finishRequest(int receipt, Outcome outcome) {

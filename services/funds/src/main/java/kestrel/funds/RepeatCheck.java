@@ -81,18 +81,29 @@ final class RepeatCheck {
                     request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
             return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
+        if (isOutdatedBy(receipt, request)) {
+            return null;
+        }
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
         return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
     }
 
-    /** A FIX engine may pull under the id of the quote that was just rejected. The receipt stays that quote's. */
-    void unmarkIfPullOfRejected(Request request) {
-        boolean isMeantAsPull = request.isPull() && Quotes.verdict(request) == null;
-        Receipt receipt = isMeantAsPull && request.get(OrderField.ID_APART) != 0 ? earlier(request) : null;
-        if (receipt != null && receipt.fate().state() == Fate.State.REJECTED && !isCopy(request, receipt)) {
-            request.with(RequestOptions.NONE);
+    /** Settles whether a FIX quote that is no {@link #repeat} gets a receipt, and where. */
+    void placeReceipt(Request quote) {
+        if (quote.action != Action.QUOTE || quote.get(OrderField.ID_APART) == 0 || !quote.options.once()) {
+            return;
         }
+        if (earlier(quote) != null) {
+            Quotes.outdate(quote.with(RequestOptions.NONE));
+        } else {
+            quote.with(OrderField.ID_APART, firstOnPair(quote) == null ? Quotes.APART : Quotes.APART_FROM_REJECTED);
+        }
+    }
+
+    /** FIX has no answer that stands for an earlier one. So a quote under an accepted one's id is taken, and its shard reports it as too late. */
+    private static boolean isOutdatedBy(Receipt earlier, Request quote) {
+        return quote.action == Action.QUOTE && quote.get(OrderField.ID_APART) != 0 && !earlier.wasRejected();
     }
 
     /** Whether an earlier copy was rejected as {@code unknown_pair}, and so before its terms were looked at. */
@@ -102,9 +113,23 @@ final class RepeatCheck {
     }
 
     private @Nullable Receipt earlier(Request request) {
-        return request.action == Action.QUOTE
-                ? state.quotes.receipt(request.account, request.clientOrderId, request.pair)
-                : receipts.lookUp(request.account, request.clientOrderId);
+        if (request.action != Action.QUOTE) {
+            return receipts.lookUp(request.account, request.clientOrderId);
+        }
+        Receipt first = firstOnPair(request);
+        return first != null && isPullAfter(first, request)
+                ? receipts.lookUpPull(request.account, request.clientOrderId, request.pair)
+                : first;
+    }
+
+    private @Nullable Receipt firstOnPair(Request quote) {
+        return state.quotes.receipt(quote.account, quote.clientOrderId, quote.pair);
+    }
+
+    /** A FIX engine may pull under the id of the quote that was just rejected. */
+    private boolean isPullAfter(Receipt first, Request quote) {
+        boolean isMeantAsPull = quote.isPull() && Quotes.verdict(quote) == null;
+        return isMeantAsPull && quote.get(OrderField.ID_APART) != 0 && first.wasRejected() && !isCopy(quote, first);
     }
 
     private boolean isCopy(Request request, Receipt receipt) {
@@ -258,6 +283,7 @@ final class RepeatCheck {
         if (!hasRoomFor(key, request)) {
             return Reason.AT_CAPACITY;
         }
+        placeReceipt(request);
         if (request.options.once()) {
             keep(key, request, Receipt.kind(request, Fate.State.REJECTED, reason.ordinal()), request.quantity);
         }

@@ -11,9 +11,11 @@ import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Action;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,22 +65,35 @@ class FixAbsentPartitionTest extends FixScene {
     void norIsACopyOfAMassQuote() {
         ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
         firm.send(buy("first", 3, 1, 5)).expectOnly("150=0");
-        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
-        machines(Role.FUNDS).stream().skip(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
-        firm.send(quote(7, 3, 10) + "|9004=5|9005=1000");
-        run(50);
-        gateway(0).stop(false, Duration.ofMillis(100));
-        world.network().healAll();
-        stopPartition();
 
-        firm.logOn(1, "").expect("35=2");
-        firm.resend(firm.nextOut - 2);
-        await(cluster::isLive);
-        run(1000);
-        assertThat(firm.sync())
-                .extracting(message -> message.get(35) + " " + message.get(297) + " "
-                        + message.getOrDefault(58, "").replaceAll(" .*", ""))
-                .containsExactlyInAnyOrder("AI 0 applied", "AI 5 too_late", "b 0 ");
+        resendInAnOutage(firm, () -> firm.send(quote(7, 3, 10) + "|9004=5|9005=1000"));
+
+        assertThat(answersToQuotes(firm)).containsExactlyInAnyOrder("AI 0 applied", "b 0 ");
+    }
+
+    @Test
+    void butAnotherMessageWithItsIdIs() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
+        firm.send(quote(7, 3, 10)).sync();
+
+        resendInAnOutage(firm, () -> firm.note(quote(7, 3, 11)));
+
+        assertThat(answersToQuotes(firm)).containsExactly("AI 5 shard_recovering", "b 5 shard_recovering");
+    }
+
+    @Test
+    void theCopyOfAPullIsNotGivenTheRejectionOfTheQuoteWithItsId() {
+        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
+        firm.send(quote(1, 3, 10)).send(buy("2", 3, 1, 5)).sync();
+        ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));
+        run(500);
+        firm.send(quote(2, 3, 11)).sync();
+
+        resendInAnOutage(firm, () -> firm.send(pull(2, 3)));
+
+        assertThat(answersToQuotes(firm)).containsExactlyInAnyOrder("AI 1 applied", "b 0 ");
+        assertThat(answersToQuotes(firm.send(quote(2, 3, 11)))).contains("b 5 pair_cancel_only");
+        assertThat(labelsOf(3)).containsExactly("2");
     }
 
     @Test
@@ -208,6 +223,22 @@ class FixAbsentPartitionTest extends FixScene {
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
         storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
+    }
+
+    /** The first gateway dies before it hears the answer to one message, whose copy then meets the absent partition. */
+    private void resendInAnOutage(ScriptedFirm firm, Runnable send) {
+        machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
+        machines(Role.FUNDS).stream().skip(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
+        send.run();
+        run(50);
+        gateway(0).stop(false, Duration.ofMillis(100));
+        world.network().healAll();
+        stopPartition();
+
+        firm.logOn(1, "").expect("35=2");
+        firm.resend(firm.nextOut - 2);
+        await(cluster::isLive);
+        run(1000);
     }
 
     private ScriptedFirm cancelUnknownOrderWhileTheTapeIsAway() {

@@ -3,12 +3,14 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.SetFrozen;
@@ -143,6 +145,45 @@ class FixLaddersTest extends FixScene {
         ann.send(quote(2, 1, 11)).send(pull(2, 1)).sync();
 
         assertThat(labelsOf(1)).isEmpty();
+    }
+
+    @Test
+    void aRepeatedIdTakesAPairSeqAndReachesDropCopies() {
+        ScriptedFirm copy = dropCopy().logOn(1, "|9002=1");
+        loseAnswersTo(() -> ann.send(quote(7, 1, 10)));
+
+        assertThat(ann.logOn(1, "").sync())
+                .anyMatch(message -> ScriptedFirm.has(message, "35=AI|297=5|58=too_late pair_seq=2 *"));
+        ann.send(quote(7, 1, 11)).sync();
+
+        copy.expectOnly("297=0", "297=5|58=too_late pair_seq=2 *", "297=5|58=too_late pair_seq=3 *");
+        assertThat(labelsOf(1)).hasSize(1);
+    }
+
+    @Test
+    void aRefusedPullUnderARejectedIdIsNoDuplicate() {
+        ScriptedFirm slow = limited(firm("SLOW"), 2).logOn(0, "");
+        ask(client -> client.operate(new SetPairState(0, PairState.CANCEL_ONLY)));
+        slow.send(quote(2, 1, 11)).sync();
+
+        LongStream.range(1, 50).forEach(id -> slow.send(pull(id, 2)));
+
+        assertThat(answersToQuotes(slow.send(pull(2, 1))))
+                .contains("b 5 rate_limited")
+                .doesNotContain("b 5 duplicate_id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theStatusOfAnIdIsThatOfItsFirstQuoteThroughAnyApi(boolean isFixFirst) {
+        Runnable overFix = () -> ann.send(quote(7, 1, 10)).sync();
+        Runnable otherwise = () -> fromDesk(new Request()
+                .quote(1, 7, 1, Ladder.builder().bid(10, 1).build())
+                .with(RequestOptions.NONE.withOnce()));
+
+        (isFixFirst ? List.of(overFix, otherwise) : List.of(otherwise, overFix)).forEach(Runnable::run);
+
+        assertThat(ask(client -> client.fate(1, 7)).pair()).isEqualTo(isFixFirst ? 0 : 1);
     }
 
     @Test
@@ -293,9 +334,5 @@ class FixLaddersTest extends FixScene {
             assertThat(labelsOf(account)).as("account " + account).contains("other");
         }
         assertThat(labelsOf(6)).isEmpty();
-    }
-
-    private static String pull(long id, long account) {
-        return "35=Z|117=" + id + "|298=1|1=" + account + "|295=1|55=A";
     }
 }

@@ -138,12 +138,24 @@ abstract class FixScene {
         return "35=i|117=" + id + "|1=" + account + "|296=1|302=1|304=1|295=1|299=1|55=A|132=" + price + "|134=2";
     }
 
+    static String pull(long id, long account) {
+        return "35=Z|117=" + id + "|298=1|1=" + account + "|295=1|55=A";
+    }
+
     static String massCancel(String id) {
         return "35=q|11=" + id + "|530=7|60=20270101-00:00:00";
     }
 
     static String onB(String request) {
         return request.replace("|55=A", "|55=B");
+    }
+
+    /** The type, the status and the first word of each. */
+    static List<String> answersToQuotes(ScriptedFirm firm) {
+        return firm.settle().stream()
+                .map(message -> message.get(35) + " " + message.get(297) + " "
+                        + message.getOrDefault(58, "").replaceAll(" .*", ""))
+                .toList();
     }
 
     void bobSells(long quantity, long price) {

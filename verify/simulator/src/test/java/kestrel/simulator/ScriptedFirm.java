@@ -173,12 +173,17 @@ final class ScriptedFirm {
         return messages;
     }
 
-    /** These, in this order, are all that the application is owed. */
-    void expectOnly(String... fields) {
+    /** As {@link #sync}, with the answers that need a further call to funds, and so may follow a sync. */
+    List<Map<Integer, String>> settle() {
         List<Map<Integer, String>> messages = new ArrayList<>(sync());
-        // An answer that needs a further call to funds may follow a sync.
         world.runFor(Duration.ofMillis(50));
         messages.addAll(sync());
+        return messages;
+    }
+
+    /** These, in this order, are all that the application is owed. */
+    void expectOnly(String... fields) {
+        List<Map<Integer, String>> messages = settle();
         assertThat(messages).hasSize(fields.length);
         for (int i = 0; i < fields.length; i++) {
             assertThat(has(messages.get(i), fields[i]))

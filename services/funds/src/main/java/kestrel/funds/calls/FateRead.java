@@ -77,8 +77,7 @@ final class FateRead implements ReadQueues.Answer {
 
     private Fate fate() {
         if (read.quotePair() != Request.ALL_PAIRS) {
-            Receipt ofQuote = state.receiptOfQuote(read.account(), read.clientOrderId(), read.quotePair());
-            return ofQuote == null ? Fate.UNKNOWN : ofQuote.fate();
+            return fateOfQuote();
         }
         Receipt receipt = state.receipts.lookUp(read.account(), read.clientOrderId());
         if (read.origin() != 0) {
@@ -91,14 +90,28 @@ final class FateRead implements ReadQueues.Answer {
         // Nor may a request that was rejected for using an order's id hide that order.
         if (receipt != null
                 && (order == NONE || (read.ofRepeat() && !state.orders.isOnce(order) && !receipt.isOfDuplicate()))) {
-            return receipt.fate();
+            Fate fate = receipt.fate();
+            return fate.action() == Action.QUOTE ? ofFixQuoteOr(fate) : fate;
         }
         if (order == NONE) {
-            Receipt quote = read.ofRepeat() ? null : state.receipts.lookUpApart(read.account(), read.clientOrderId());
-            return quote == null ? Fate.UNKNOWN : quote.fate();
+            return ofFixQuoteOr(Fate.UNKNOWN);
         }
         OpenOrder open = state.describe(order);
         Fate.State stage = state.isResting(order) ? Fate.State.OPEN : Fate.State.PENDING;
         return new Fate(stage, null, null, Action.NEW, open.pair(), open.side(), 0, open.state());
+    }
+
+    private Fate ofFixQuoteOr(Fate later) {
+        Receipt quote = read.ofRepeat() ? null : state.receipts.lookUpApart(read.account(), read.clientOrderId());
+        return quote == null ? later : quote.fate();
+    }
+
+    private Fate fateOfQuote() {
+        Receipt first = state.receiptOfQuote(read.account(), read.clientOrderId(), read.quotePair());
+        if (first != null && (read.origin() == 0 || first.hasOrigin(read.origin()))) {
+            return first.fate();
+        }
+        Receipt pull = state.receipts.lookUpPull(read.account(), read.clientOrderId(), read.quotePair());
+        return pull != null && pull.hasOrigin(read.origin()) ? pull.fate() : Fate.UNKNOWN;
     }
 }

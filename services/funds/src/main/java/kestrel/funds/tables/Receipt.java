@@ -93,13 +93,17 @@ public final class Receipt {
         return wasRejectedAs(Reason.DUPLICATE_ID);
     }
 
+    public boolean wasRejected() {
+        return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal();
+    }
+
     public boolean wasRejectedAs(Reason reason) {
-        return byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal() && byteOf(kind, 0) == reason.ordinal();
+        return wasRejected() && byteOf(kind, 0) == reason.ordinal();
     }
 
     /** The mark of a missed order. Its id is a hash, and says nothing of the account's ids. */
     boolean isOfMiss() {
-        return account < 0 && byteOf(kind, STATE_SHIFT) == Fate.State.REJECTED.ordinal();
+        return account < 0 && wasRejected();
     }
 
     public int pair() {

@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
@@ -102,6 +103,17 @@ public final class Receipts {
         return isOfQuoteOn(pair, found) ? found : lookUp(-account, idOnPair(clientOrderId, pair));
     }
 
+    /** As {@link #lookUp}, for a pull that is {@link Quotes#APART_FROM_REJECTED}. */
+    public @Nullable Receipt lookUpPull(long account, long clientOrderId, int pair) {
+        return lookUp(-account, idOfPull(clientOrderId, pair));
+    }
+
+    /** Whether the receipt that {@link #lookUp} finds is a quote's. It is then later than any that {@link #lookUpApart} finds. */
+    public boolean namesQuote(long account, long clientOrderId) {
+        Receipt receipt = lookUp(account, clientOrderId);
+        return receipt != null && receipt.isOfQuote();
+    }
+
     private static boolean isOfQuoteOn(int pair, @Nullable Receipt receipt) {
         return receipt != null && receipt.isOfQuote() && receipt.pair() == pair;
     }
@@ -116,9 +128,17 @@ public final class Receipts {
     }
 
     public long sharedId(Request quote) {
-        boolean isFirstApart =
-                quote.get(OrderField.ID_APART) != 0 && lookUpApart(quote.account, quote.clientOrderId) == null;
+        if (quote.get(OrderField.ID_APART) == Quotes.APART_FROM_REJECTED) {
+            return idOfPull(quote.clientOrderId, quote.pair);
+        }
+        boolean isFirstApart = quote.get(OrderField.ID_APART) != 0
+                && lookUpApart(quote.account, quote.clientOrderId) == null
+                && !namesQuote(quote.account, quote.clientOrderId);
         return idOnPair(quote.clientOrderId, isFirstApart ? Request.ALL_PAIRS : quote.pair);
+    }
+
+    private static long idOfPull(long clientOrderId, int pair) {
+        return idOnPair(~clientOrderId, pair);
     }
 
     /** Its two high bits keep it apart from the other marks of negated accounts. */
@@ -131,9 +151,21 @@ public final class Receipts {
         if (quotePair == Request.ALL_PAIRS) {
             return find(account, clientOrderId);
         }
-        int shared = find(-account, idOnPair(clientOrderId, quotePair));
-        shared = shared != NONE ? shared : find(-account, idOnPair(clientOrderId, Request.ALL_PAIRS));
-        return shared != NONE && isOfQuoteOn(quotePair, view(shared)) ? shared : find(account, clientOrderId);
+        int receipt = pendingQuote(account, clientOrderId, quotePair);
+        if (receipt == NONE) {
+            receipt = pendingQuote(-account, idOnPair(clientOrderId, Request.ALL_PAIRS), quotePair);
+        }
+        if (receipt == NONE) {
+            receipt = pendingQuote(-account, idOnPair(clientOrderId, quotePair), quotePair);
+        }
+        return receipt != NONE ? receipt : pendingQuote(-account, idOfPull(clientOrderId, quotePair), quotePair);
+    }
+
+    private int pendingQuote(long account, long id, int pair) {
+        int receipt = find(account, id);
+        return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND)) && isOfQuoteOn(pair, view(receipt))
+                ? receipt
+                : NONE;
     }
 
     /** The slot of a receipt that has not been filed. */

@@ -1,6 +1,8 @@
 package kestrel.web;
 
 import kestrel.client.Markets;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Phase;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.client.Notice;
 
@@ -11,11 +13,11 @@ final class Notices {
     /** Opens an object, and leaves it open. */
     static Json write(Notice notice, Markets markets, Json out) {
         switch (notice) {
-            case Notice.PairChanged changed ->
+            case Notice.PairChanged(long _, Notice.Change change, Pair pair) ->
                 Calls.writePair(
-                        changed.pair(),
+                        pair.withState(Phase.shown(pair, pair.inPause())),
                         markets,
-                        out.object().text("type", "pair").word("change", changed.change()));
+                        out.object().text("type", "pair").word("change", change));
             case Notice.PhaseChanged(long _, PhaseChange change) -> writePhase(change, markets, out.object());
             case Notice.Transferred transfer -> {
                 out.object()

@@ -16,7 +16,6 @@ import kestrel.client.Proxy;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.protocol.Key;
-import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
@@ -84,7 +83,6 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         client = shift.loop.connect(options, this);
         // They follow the message that says that the stream is ready.
         client.holdReports(true);
-        client.watchPauses();
         proxy = client.actFor(question -> socket.attempt(() -> {
             sendReports();
             socket.ask(question);
@@ -194,10 +192,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
             if (reports.size() == 0) {
                 startMessage();
             }
-            notices.add(
-                    notice instanceof Notice.PairChanged(long timeMicros, Notice.Change change, Pair pair)
-                            ? new Notice.PairChanged(timeMicros, change, pair.withState(client.stateOf(pair)))
-                            : notice);
+            notices.add(notice);
         }
     }
 

@@ -7,6 +7,7 @@ package kestrel.protocol;
  * @param quote the id of the asset that prices are in
  * @param lotUnits base units in one lot
  * @param tickLotUnits quote units that one lot costs at a price of one tick
+ * @param inPause only in news of a change to the pair: whether a breaker had it paused just after that change
  */
 public record Pair(
         int id,
@@ -20,7 +21,8 @@ public record Pair(
         int marketBandBps,
         int shard,
         PairState state,
-        Protection protection) {
+        Protection protection,
+        boolean inPause) {
     public static final int BPS = 10_000;
     public static final int DEFAULT_MARKET_BAND_BPS = 1000;
     public static final int MAX_MARKET_BAND_BPS = 1_000_000;
@@ -30,6 +32,35 @@ public record Pair(
 
     /** Added to it when a block of {@link PairField}s comes last. */
     private static final int TAGGED = 1 << 7;
+
+    public Pair(
+            int id,
+            String name,
+            int base,
+            int quote,
+            long lotUnits,
+            long tickLotUnits,
+            int makerFeeBps,
+            int takerFeeBps,
+            int marketBandBps,
+            int shard,
+            PairState state,
+            Protection protection) {
+        this(
+                id,
+                name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                shard,
+                state,
+                protection,
+                false);
+    }
 
     /** An open pair, without protection. */
     public Pair(
@@ -71,7 +102,8 @@ public record Pair(
                 marketBandBps,
                 newShard,
                 state,
-                protection);
+                protection,
+                inPause);
     }
 
     public Pair withFees(int makerBps, int takerBps) {
@@ -87,7 +119,8 @@ public record Pair(
                 marketBandBps,
                 shard,
                 state,
-                protection);
+                protection,
+                inPause);
     }
 
     public Pair withState(PairState next) {
@@ -103,7 +136,8 @@ public record Pair(
                 marketBandBps,
                 shard,
                 next,
-                protection);
+                protection,
+                inPause);
     }
 
     public Pair withProtection(Protection next) {
@@ -119,7 +153,25 @@ public record Pair(
                 marketBandBps,
                 shard,
                 state,
-                next);
+                next,
+                inPause);
+    }
+
+    public Pair withPause(boolean paused) {
+        return new Pair(
+                id,
+                name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                shard,
+                state,
+                protection,
+                paused);
     }
 
     /** Quote units. Like all money arithmetic here, throws {@link ArithmeticException} on overflow. */
@@ -162,7 +214,7 @@ public record Pair(
         out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
         out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
         boolean isProtected = !protection.equals(Protection.NONE);
-        Fields fields = protection.breaker().addTo(Fields.NONE);
+        Fields fields = protection.breaker().addTo(Fields.NONE).with(PairField.IN_PAUSE, inPause ? 1 : 0);
         out.u8(state.ordinal() | (isProtected ? PROTECTED : 0) | (fields.isEmpty() ? 0 : TAGGED));
         if (isProtected) {
             protection.write(out);
@@ -188,6 +240,8 @@ public record Pair(
         PairState state = in.openCode(PairState.values(), code & ~(PROTECTED | TAGGED));
         Protection protection = (code & PROTECTED) == 0 ? Protection.NONE : Protection.read(in);
         Fields fields = (code & TAGGED) == 0 ? Fields.NONE : PairField.read(in);
-        return pair.withState(state).withProtection(protection.with(Breaker.of(fields)));
+        return pair.withState(state)
+                .withProtection(protection.with(Breaker.of(fields)))
+                .withPause(fields.number(PairField.IN_PAUSE) != 0);
     }
 }

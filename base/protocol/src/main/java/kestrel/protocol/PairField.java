@@ -4,7 +4,9 @@ package kestrel.protocol;
 public enum PairField implements Field {
     BREAKER_BPS,
     BREAKER_WINDOW_MILLIS,
-    BREAKER_PAUSE_MILLIS;
+    BREAKER_PAUSE_MILLIS,
+    /** Only in the transfer lane, and so in the ledger and in notices. */
+    IN_PAUSE;
 
     @Override
     public int tag() {

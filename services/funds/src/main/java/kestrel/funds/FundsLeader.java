@@ -278,7 +278,7 @@ final class FundsLeader implements Leadership {
             long salt = venue.digestOfKeys();
             for (Pair pair : venue.listing().pairs()) {
                 if (pair.id() >= known.size() || !pair.equals(known.get(pair.id()))) {
-                    recorder.announce(pair, salt);
+                    recorder.announce(pair, salt, prompts.isPaused(pair));
                 }
             }
         }

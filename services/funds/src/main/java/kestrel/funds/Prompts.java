@@ -40,13 +40,31 @@ public final class Prompts {
         this.recorder = recorder;
     }
 
+    /** Goes before the venue changes. In a halt, the shard will not report that the operation has ended a pause. */
+    public void onOperating(Operation operation, Listing next) {
+        for (Pair pair : next.pairs()) {
+            if ((names(operation, pair) || lostItsBreaker(pair, state.listing()))
+                    && state.phases.runningPauseEndMicros(pair.id()) != 0) {
+                recorder.notePhase(pair.id(), state.phases.of(pair.id()), 0);
+            }
+        }
+    }
+
+    /** Whether a breaker has the pair paused under these terms, by its shard's results so far. */
+    boolean isPaused(Pair pair) {
+        // There is no clock to ask in a new log, which has no pause, or in a restore, which halts the pair.
+        return Phase.mayBePaused(pair)
+                && state.phases.runningPauseEndMicros(pair.id()) != 0
+                && duePhase(pair, nowMicros()) == Phase.BREAKER;
+    }
+
     /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross. */
     public void onOperated(Operation operation, Listing before) {
         if (operation instanceof SetReference(int pair, long ticks)) {
             send(new Prompt(pair, false, ticks));
         }
         for (Pair pair : state.listing().pairs()) {
-            boolean named = operation instanceof SetPairState set && set.pair() == pair.id();
+            boolean named = names(operation, pair);
             boolean moved = pair.id() >= before.pairs().size()
                     || before.pairs().get(pair.id()).state() != pair.state();
             if (lostItsBreaker(pair, before)) {
@@ -59,7 +77,9 @@ public final class Prompts {
     }
 
     void onPhase(int pair, Phase phase, long pauseEndMicros) {
-        recorder.notePhase(pair, phase, pauseEndMicros);
+        // A pause runs on through a halt, whose report has no end.
+        recorder.notePhase(
+                pair, phase, phase == Phase.SUSPENDED ? state.phases.runningPauseEndMicros(pair) : pauseEndMicros);
         watched.set(pair);
     }
 
@@ -73,15 +93,28 @@ public final class Prompts {
             watchedVersion = venue.version();
             watched.set(0, venue.listing().pairs().size());
         }
-        long nowMicros = Math.max(context.micros(), Stamp.micros(context.stampFloor()));
+        long nowMicros = nowMicros();
         for (int id = watched.nextSetBit(0); id >= 0; id = watched.nextSetBit(id + 1)) {
             Pair pair = state.pair(id);
-            Phase phase = state.phases.of(id);
-            if (phase.next(pair.state(), nowMicros >= state.phases.pauseEndMicros(id)) != phase && isAnswered(pair)) {
+            if (duePhase(pair, nowMicros) != state.phases.of(id) && isAnswered(pair)) {
                 send(new Prompt(id, false, 0));
             }
             watched.set(id, isInAuction(pair));
         }
+    }
+
+    private long nowMicros() {
+        return Math.max(context.micros(), Stamp.micros(context.stampFloor()));
+    }
+
+    private Phase duePhase(Pair pair, long nowMicros) {
+        return state.phases
+                .of(pair.id())
+                .next(pair.state(), nowMicros >= state.phases.runningPauseEndMicros(pair.id()));
+    }
+
+    private static boolean names(Operation operation, Pair pair) {
+        return operation instanceof SetPairState set && set.pair() == pair.id();
     }
 
     private static boolean lostItsBreaker(Pair pair, Listing before) {

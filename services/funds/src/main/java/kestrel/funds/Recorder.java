@@ -82,9 +82,9 @@ public final class Recorder {
     }
 
     /** For the lanes alone. The state has the pair from the venue. */
-    void announce(Pair pair, long salt) {
+    void announce(Pair pair, long salt, boolean inPause) {
         slice(pair.shard()).pair(pair, salt);
-        slice(state.listing().transferLane()).pair(pair);
+        slice(state.listing().transferLane()).pair(pair.withPause(inPause));
     }
 
     /** Returns its ticket. */

@@ -5,11 +5,15 @@ import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.LaneEntry;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
@@ -103,6 +107,52 @@ class AuctionTest extends Story {
         Reply reply = operate(new WithReference(new SetPairState(BTC_USD, PairState.AUCTION), -1));
         assertThat(((Reply.Decided) reply).whyDeclined()).contains("reference price");
         assertThat(answers(immediate(1))).containsExactly("locked 1");
+    }
+
+    @Test
+    void newsOfThePairHasItsPauseUntilThatRunsOutInAHalt() {
+        trip();
+        assertThat(lastNewsHasPause()).isFalse();
+        operate(new SetHalted(true));
+        failOver();
+        operate(new SetHalted(false));
+        assertThat(lastNewsHasPause()).isTrue();
+
+        operate(new SetHalted(true));
+        passMillis(2 * PAUSE_MILLIS);
+        operate(new SetHalted(false));
+        assertThat(lastNewsHasPause()).isFalse();
+    }
+
+    @Test
+    void newsThatEndsThePauseDoesNotHaveIt() {
+        trip();
+        operate(new SetPairState(BTC_USD, PairState.POST_ONLY));
+        assertThat(lastNewsHasPause()).isFalse();
+    }
+
+    @Test
+    void norDoesAReopeningAfterThePauseWasEndedInTheHalt() {
+        trip();
+        operate(new SetHalted(true));
+        operate(new SetProtection(BTC_USD, Protection.NONE));
+        operate(new SetHalted(false));
+        assertThat(lastNewsHasPause()).isFalse();
+        assertThat(openIds()).isEmpty();
+    }
+
+    private boolean lastNewsHasPause() {
+        return venue.batches.stream()
+                .flatMap(batch ->
+                        LaneEntry.ofLane(
+                                batch.stamp(), Decoder.of(batch.slices().getLast()))
+                                .events()
+                                .stream())
+                .flatMap(event -> event instanceof Notice.PairChanged news ? Stream.of(news.pair()) : Stream.empty())
+                .filter(pair -> pair.id() == BTC_USD)
+                .toList()
+                .getLast()
+                .inPause();
     }
 
     /** Leaves a bid and an ask at 50, after a trade at 100. */

@@ -237,6 +237,7 @@ public final class OperatorActions {
 
         next = next.nextVersion();
         frozenSince = next.frozen().size() > venue.frozen().size() ? next.version() : frozenSince;
+        prompts.onOperating(operation, next.listing());
         configure.accept(next);
         recorder.operate(new Operated(
                 key.id(), next.version(), operation.settledIn(venue.listing()).withoutSecrets()));

@@ -29,7 +29,13 @@ public final class PairPhases {
         return PHASES[(int) rows.get(pair, PHASE)];
     }
 
+    /** Zero in a halt. */
     public long pauseEndMicros(int pair) {
+        return of(pair) == Phase.BREAKER ? runningPauseEndMicros(pair) : 0;
+    }
+
+    /** Also of a pause that runs on in a halt. */
+    public long runningPauseEndMicros(int pair) {
         return rows.get(pair, PAUSE_END);
     }
 

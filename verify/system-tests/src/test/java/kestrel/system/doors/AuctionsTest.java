@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.audit.Audit;
+import kestrel.audit.AuditReport;
 import kestrel.audit.Ledger;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
@@ -173,6 +174,7 @@ class AuctionsTest {
         send(order(seller, pair, Side.SELL, 500), order(seller, pair, Side.SELL, 500));
         Socket later = web.stream("accounts=" + buyer);
         later.sync();
+        assertThat(listedState(pair)).isEqualTo("auction");
 
         guard(pair, A_DAY - 1);
         Socket resumed = web.stream("accounts=" + buyer + "&cursor=" + later.cursor);
@@ -188,6 +190,28 @@ class AuctionsTest {
 
         assertThat(listedState(pair)).isEqualTo("open");
         assertThat(noticedState(later, pair, A_DAY - 2)).isEqualTo("open");
+    }
+
+    @Test
+    void newsOfAPairReadsTheSameWheneverItIsTold() throws InterruptedException {
+        Pair pair = venue.newPair();
+        long buyer = venue.newAccount();
+        long seller = venue.newAccount();
+        Socket first = web.stream("accounts=" + buyer);
+        first.sync();
+        String resumed = "accounts=" + buyer + "&cursor=" + first.cursor;
+        guard(pair, A_DAY);
+        send(order(buyer, pair, Side.BUY, 1000), order(buyer, pair, Side.BUY, 500));
+        send(order(seller, pair, Side.SELL, 500), order(seller, pair, Side.SELL, 500));
+        assertThat(listedState(pair)).isEqualTo("auction");
+        guard(pair, A_DAY - 1);
+
+        assertThat(noticedState(web.stream(resumed), pair, A_DAY)).isEqualTo("open");
+
+        venue.operator().operate(new SetPairState(pair.id(), PairState.OPEN));
+        assertThat(listedState(pair)).isEqualTo("open");
+
+        assertThat(noticedState(web.stream(resumed), pair, A_DAY - 1)).isEqualTo("auction");
     }
 
     @Test
@@ -303,7 +327,7 @@ class AuctionsTest {
         assertThat(venue.operator().balances(buyer))
                 .extracting(row -> row.available() / 100_000_000)
                 .containsExactlyInAnyOrder(1030L, 700L);
-        assertThat(Audit.run(venue.folder().spec()).passed()).isTrue();
+        assertThat(Audit.run(venue.folder().spec())).matches(AuditReport::passed);
         List<Long> times = new ArrayList<>();
         try (Ledger ledger = new Ledger(venue.folder().spec())) {
             ledger.forEachTrade((micros, trade) -> {

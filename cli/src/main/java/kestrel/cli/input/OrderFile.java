@@ -144,7 +144,7 @@ public final class OrderFile {
             case PROTECT ->
                 order.request.protect(
                         account, id, pair, 0, row.has(WINDOW) ? row.integer(WINDOW, 0, Long.MAX_VALUE) : 0);
-            default -> order.request.replace(account, id, pair, target(row), 0, 0);
+            default -> replace(row, account, id, pair);
         }
         Reason fault = terms.read(order.request, new Amounts(row), markets);
         order.rejection = unlisted ? Reason.UNKNOWN_PAIR : fault;
@@ -185,7 +185,7 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-        for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET}) {
+        for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET, TYPE, TIF}) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }
@@ -229,6 +229,14 @@ public final class OrderFile {
         boolean market = row.word(TYPE, TYPES) == Type.MARKET;
         TimeInForce tif = market && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
         order.request.limit(account, id, pair, side, tif, 0, 0).market = market;
+    }
+
+    private void replace(CsvInput row, long account, long id, int pair) {
+        Request replace = order.request.replace(account, id, pair, target(row), 0, 0);
+        replace.market = row.has(TYPE) && row.word(TYPE, TYPES) == Type.MARKET;
+        if (row.has(TIF)) {
+            replace.tif = row.word(TIF, TIFS);
+        }
     }
 
     private static long target(CsvInput row) {

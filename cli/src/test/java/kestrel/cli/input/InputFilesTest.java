@@ -16,6 +16,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Protection;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,6 +271,31 @@ class InputFilesTest {
                         "BAD_TIF",
                         "BAD_AMOUNT",
                         "0 x 0");
+    }
+
+    @Test
+    void aReplaceHasItsTypeAndTif() throws IOException {
+        assertThat(orders("""
+                        0,1,replace,2,BTC-USD,buy,limit,gtc,100,1,1,
+                        0,1,replace,3,BTC-USD,,,ioc,100,1,1,
+                        0,1,replace,4,BTC-USD,,limit,fok,100,1,1,
+                        0,1,replace,5,BTC-USD,,market,,100,1,1,
+                        """)).containsExactly("10000 x 10000", "BAD_TIF", "BAD_TIF", "BAD_TIF");
+
+        List<TimeInForce> tifs = new ArrayList<>();
+        OrderFile.read(file(ORDER_HEADER + """
+                        0,1,replace,2,BTC-USD,,,post_only,100,1,1,
+                        0,1,replace,3,BTC-USD,,,,100,1,1,
+                        """), LISTING, row -> tifs.add(row.request.tif));
+        assertThat(tifs).containsExactly(TimeInForce.POST_ONLY, TimeInForce.GTC);
+    }
+
+    @Test
+    void aTypeOrTifThatWouldHaveNoEffectRefusesTheFile() {
+        assertThatThrownBy(() -> orders("0,1,mass_cancel,1,BTC-USD,,,post_only,,,,\n"))
+                .hasMessageContainingAll("tif", "does not apply");
+        assertThatThrownBy(() -> orders("0,1,quote,1,BTC-USD,,market,,,,,\n"))
+                .hasMessageContainingAll("type", "does not apply");
     }
 
     @Test

@@ -17,12 +17,14 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
-import kestrel.replication.consensus.PairLease;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 
 /** A member is cut off and replaced, and no other cluster file is changed. It returns as a survivor restarts, with any disk. */
 final class MemberDrill {
+    /** The manual's figure for a successor while a member is out. The product's own would excuse any change to it. */
+    private static final Duration PROMISED_WAIT = Duration.ofSeconds(33);
+
     private static final Duration BLINK = Duration.ofMillis(20);
     private static final Duration WHILE = Duration.ofSeconds(2);
 
@@ -67,7 +69,7 @@ final class MemberDrill {
         }
         Machine successor = replace(old, survivors);
         cutOff(List.of(old));
-        for (long left = oneIsAway ? PairLease.WAIT.dividedBy(BLINK) : 0; left > 0 && !cluster.isLive(); left--) {
+        for (long left = oneIsAway ? PROMISED_WAIT.dividedBy(BLINK) : 0; left > 0 && !cluster.isLive(); left--) {
             world.runFor(BLINK);
         }
         await.accept("the successor to count", cluster::isLive);

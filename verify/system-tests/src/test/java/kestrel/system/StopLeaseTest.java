@@ -100,9 +100,9 @@ class StopLeaseTest {
             Files.writeString(
                     elsewhere.resolve("cluster.toml"),
                     Files.readString(dir.resolve("cluster.toml")).replace(spare.toString(), "0.0.0.0:" + spare.port()));
-            assertThat(Invocation.of("ready-to-stop", "--dir=" + elsewhere, "spare-0", "--timeout=0.2")
-                            .code())
-                    .isNotZero();
+            Invocation askedAfar = Invocation.of("ready-to-stop", "--dir=" + elsewhere, "spare-0", "--timeout=0.2");
+            assertThat(askedAfar.code()).isNotZero();
+            assertThat(askedAfar.err()).contains("spare-0 does not answer, but may still run");
         }
     }
 

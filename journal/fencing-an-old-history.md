@@ -46,9 +46,25 @@ Each member lists `ended/` every 2 s, on a thread of its own, so a hung upload d
 
 The gap is measured on both clocks, since the monotonic one may stand still in a suspension. A wall clock that only jumps costs one look.
 
+## When a notice counts
+
+Each way in which two venues came to pay was a notice in storage that the old members did not look at. The rule now is that **a member's mark is a promise to look in one place**.
+
+| Who | Must | What that closes |
+|---|---|---|
+| The restored venue | Find itself in that very place: the same bucket, the same server's folder, or the same machine's | Copies, images, and [storage that was taken from the members](bugs/notice-went-to-an-image-of-the-archive.md) |
+| The restored venue | Have the promise of two present members of the cluster that logged its last entry | [Replaced members](bugs/replaced-members-archive-counted.md), and [a discarded standby](bugs/discarded-standbys-archive-counted.md) |
+| The member | Take its promise back before it works from another place, or stay down | [A move by hand](bugs/storage-that-the-archive-left-counted.md) |
+
+The restored venue posts and then reads the marks. A member takes its mark back and then looks for notices. So one of them sees the other.
+
+Asking the old members to acknowledge the notice would need no marks. It was dropped, since a lost cluster acknowledges nothing: every real restore would need `--without-notice`, which would then mean nothing.
+
 ## What it does not cover
 
 - An old cluster in which no member reaches the archive, or whose archives `restore` could not write to. Only a lease closes that.
+- A restore on a clone of the whole machine or server that keeps its name. It has the same files and the same place as the original after a crash, and the original never learns of it.
+- A venue that opened on the operator's word, [while it reaches no old archive](bugs/venue-opened-on-a-word-was-never-ended.md).
 - What the old cluster confirms between the restore and the opening. It is undone, as the runbook says.
 
 ## Cost

@@ -8,6 +8,6 @@
 
 **Fix.** The archives must have the marks of two of the three members. Each process that starts on a bucket marks its own folder, and so does `archive`. A folder that was left is replayed beside the named archives.
 
-**Cost.** A restore from one host's archive alone needs `--without-notice`. Left: a replaced member's folder keeps its mark, and counts as one of the two.
+**Cost.** A restore from one host's archive alone needs `--without-notice`. A replaced member's folder [still counted](replaced-members-archive-counted.md).
 
-**Test.** `PredecessorsTest.theArchiveOfOneMemberAloneDoesNotPass`, `aProcessThatStartsOnABucketMarksItsHostsFolderAsLeft` and `aFolderThatWasLeftForABucketDoesNotPass`.
+**Test.** `PredecessorsTest.theArchivesOfSomeMembersDoNotPass`, `aProcessThatStartsOnABucketMarksItsHostsFolderAsLeft` and `aFolderThatWasLeftForABucketDoesNotPass`.

@@ -8,6 +8,6 @@
 
 **Fix.** A venue signs `heirs/` in each old archive, with its own archive's path, and then reads who else has (`HeirRoll`). It ends each earlier heir, with that one's heirs and standby (`Succession`). If one is out of reach, or was restored later, opening needs the operator's word. `--without-notice` signs too, where an archive answers within 10 s.
 
-Signing at `restore` was dropped, since each trial that was thrown away would then cost an override. Left: a venue that opened on the operator's word while the old archive was away is unknown to a later restore from it.
+Signing at `restore` was dropped, since each trial that was thrown away would then cost an override. That left [a venue that opened while the old archive was away](venue-opened-on-a-word-was-never-ended.md).
 
 **Test.** `PredecessorsTest.ofTwoVenuesFromOneBackupTheLaterEndsTheEarlier` and the four after it, and `LineageTest`.

@@ -8,7 +8,7 @@
 
 **Fix.** Funds members mark the archive that they watch (`WatchedArchive`). The mark names the cluster, and holds the bucket's address or an inode's time of change, which no copy keeps. The restored log tells which cluster must have marked one (`Watcher`). `restore` replays a folder that was left for a bucket only if it is named, since all that followed would be dropped.
 
-A path would not do, since a copy can be put at the same one. Inode numbers differ between sshfs mounts. Left: an image of a whole disk, storage that the cluster was moved from by hand, and the archive of a discarded standby with the promoted one's number still pass.
+A path would not do, since a copy can be put at the same one. Inode numbers differ between sshfs mounts. That left three ways, which [a later rule](../fencing-an-old-history.md#when-a-notice-counts) closed.
 
 **Cost.** Three more restores need `--without-notice`: from a copy, from a standby's backup with the live site's archive out of reach, and from an archive that only earlier releases have used. Those left no note of their standbys either.
 

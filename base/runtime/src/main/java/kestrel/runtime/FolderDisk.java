@@ -243,6 +243,21 @@ public final class FolderDisk implements Disk {
         }
     }
 
+    /** {@code SERVER:PATH} if the folder is on a network mount, and otherwise an empty text. */
+    public String networkAddress() {
+        try {
+            Path real = root.toRealPath();
+            return MountTable.read()
+                    .showing(real)
+                    .filter(mount -> !FreshListing.LOCAL.contains(mount.type())
+                            && !mount.source().startsWith("/dev/"))
+                    .map(mount -> mount.addressOf(real))
+                    .orElse("");
+        } catch (IOException e) {
+            throw failed("find the mount of", root, e);
+        }
+    }
+
     @Override
     public void syncFolder(String folder) {
         try {

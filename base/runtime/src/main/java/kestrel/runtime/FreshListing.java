@@ -19,7 +19,7 @@ record FreshListing(Path root, Function<String, List<String>> lister) {
     /** A listing that another process of this host began earlier can fill the cache again. */
     private static final int TRIES = 3;
 
-    private static final Set<String> LOCAL = Set.of("ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
+    static final Set<String> LOCAL = Set.of("ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
 
     /** Whether every change goes through this machine's kernel, so that any listing is fresh. */
     static boolean isLocal(Path folder) {

@@ -5,11 +5,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Linux's table of mounts, as {@code /proc/self/mountinfo} has it. */
 record MountTable(List<Mount> mounts) {
     /** @param root the folder of the device that appears at the point */
-    record Mount(String id, String parent, String device, String root, String point, String type) {}
+    record Mount(String id, String parent, String device, String root, String point, String type, String source) {
+        /** The same on every machine that mounts the server by that name, whichever user logs in, and whichever folder is mounted. */
+        String addressOf(Path path) {
+            int colon = source.indexOf(":/");
+            String server = (colon < 0 ? source : source.substring(0, colon)).replaceFirst("^[^/]*@", "");
+            String exported = colon < 0 ? "/" : source.substring(colon + 1);
+            return server + ":"
+                    + Path.of(exported, root, Path.of(point).relativize(path).toString());
+        }
+    }
 
     static MountTable read() throws IOException {
         return parse(new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), StandardCharsets.UTF_8));
@@ -23,6 +33,13 @@ record MountTable(List<Mount> mounts) {
                 .toList();
     }
 
+    /** The mount that shows a real path. Of two at one point, the later covers the earlier. */
+    Optional<Mount> showing(Path path) {
+        return mounts.stream()
+                .filter(mount -> path.startsWith(mount.point))
+                .reduce((one, next) -> next.point.length() >= one.point.length() ? next : one);
+    }
+
     static MountTable parse(String text) {
         return new MountTable(text.lines()
                 .map(line -> line.split(" ", -1))
@@ -32,7 +49,8 @@ record MountTable(List<Mount> mounts) {
                         fields[2],
                         unescape(fields[3]),
                         unescape(fields[4]),
-                        fields[List.of(fields).indexOf("-") + 1]))
+                        fields[List.of(fields).indexOf("-") + 1],
+                        unescape(fields[List.of(fields).indexOf("-") + 2])))
                 .toList());
     }
 

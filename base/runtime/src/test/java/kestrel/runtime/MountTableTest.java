@@ -16,6 +16,7 @@ class MountTableTest {
             25 21 8:2 / /disk rw - ext4 /dev/sda2 rw
             26 20 8:1 /srv/late /srv/late rw - ext4 /dev/sda1 rw
             27 26 0:50 / /srv/late rw - nfs4 server:/ rw
+            28 20 0:51 /venue /mnt rw - fuse.sshfs kestrel@server:/exports/ rw
             """);
 
     @ParameterizedTest
@@ -29,5 +30,11 @@ class MountTableTest {
     })
     void aFolderThatIsBoundOntoItselfIsNoStorage(String point, boolean isStorage) {
         assertThat(TABLE.hasStorageAt(Path.of(point))).isEqualTo(isStorage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/srv/late/exports/venue/archive", "/mnt/archive"})
+    void aServersFolderHasOneAddressHoweverItIsMounted(Path path) {
+        assertThat(TABLE.showing(path).orElseThrow().addressOf(path)).isEqualTo("server:/exports/venue/archive");
     }
 }

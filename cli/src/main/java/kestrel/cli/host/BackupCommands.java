@@ -172,9 +172,13 @@ public final class BackupCommands {
                     DrillMark.set(restored);
                 } else {
                     Progress.say(
-                            new Predecessors(restored).note(FolderEdits.saved(from), archives, restore.replaced())
-                                    ? "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"
-                                    : "no archive that the old cluster watches can be written to from here, so this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice");
+                            new Predecessors(restored)
+                                    .note(FolderEdits.saved(from), archives, restore.replaced())
+                                    .map(
+                                            doubt -> "this venue cannot end the old cluster: " + doubt
+                                                    + ". Restore again with an --archive for each funds host's, where that cluster has it. If they are lost, this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice")
+                                    .orElse(
+                                            "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"));
                 }
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");

@@ -47,7 +47,9 @@ public final class VenueCommand {
                     "After a restore, if funds cannot reach the old archive: ends the old cluster from this host.")
     static final class EndOld extends OperatorCommand {
         /** Off, since an old cluster that comes back could pay out the same money. See journal/fencing-an-old-history.md. */
-        @Option(names = "--without-notice", description = "Tells it nothing: you vouch that it is stopped for good.")
+        @Option(
+                names = "--without-notice",
+                description = "Needs no notice to reach it: you vouch that it is stopped for good.")
         boolean withoutNotice;
 
         @Override

@@ -236,7 +236,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
         boolean leased = lease.admits(latestVenue(), visible(), watermark(), nowNanos);
-        admitted = fence.admits(nowNanos) && leased;
+        admitted = fence.admits(leaders.venue(), nowNanos) && leased;
         if (!admitted && !hasJoined() && wasPromoted()) {
             // It takes no part by this, but no longer takes itself for a standby's member.
             var _ = tryToJoin();
@@ -245,7 +245,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         if (ended) {
             consensus.close("its history is over");
         }
-        if (ended || lease.hasLapsed()) {
+        if (ended || fence.staysDown() || lease.hasLapsed()) {
             consensus.stepDown("its site has no lease");
             announcer.update(group.term(), false, false);
             announcer.vouch(false);
@@ -326,7 +326,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public String deadEnd() {
-        String cause = fence.hasEnded() ? fence.describe() : hasMoved() ? MOVED : consensus.deadEnd();
+        String cause = fence.staysDown() ? fence.describe() : hasMoved() ? MOVED : consensus.deadEnd();
         return cause == null ? "" : store.service() + " stays down: " + cause;
     }
 

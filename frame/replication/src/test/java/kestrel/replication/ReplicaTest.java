@@ -19,6 +19,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldArchives;
 import kestrel.replication.watch.OldCluster;
@@ -111,7 +112,7 @@ class ReplicaTest {
             leaders.onVenue(
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
-            Fence fence = new Fence(host, disk, History.UNKNOWN);
+            Fence fence = new Fence(host, disk, History.UNKNOWN, ArchiveMark.NONE, OldArchives.UNKNOWN);
             Replica replica = new FundsReplica(
                     host,
                     leaders,

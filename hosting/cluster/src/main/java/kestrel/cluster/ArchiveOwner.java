@@ -23,17 +23,11 @@ public final class ArchiveOwner {
     private final ClusterFolder cluster;
     private final Disk archive;
     private final String name;
-    private final Runnable onClaimed;
 
     /** A bucket cannot turn into another, as a mount point can. */
     private volatile boolean isSettled;
 
     ArchiveOwner(ClusterFolder cluster, Disk archive) {
-        this(cluster, archive, () -> {});
-    }
-
-    ArchiveOwner(ClusterFolder cluster, Disk archive, Runnable onClaimed) {
-        this.onClaimed = onClaimed;
         this.cluster = cluster;
         this.archive = archive;
         // The number alone would not do, since a standby that is made again has the same.
@@ -71,7 +65,6 @@ public final class ArchiveOwner {
             archive.syncFolder(FOLDER);
             require();
         }
-        onClaimed.run();
         isSettled = !archive.canChangeFiles();
     }
 

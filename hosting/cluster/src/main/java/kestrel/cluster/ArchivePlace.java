@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
+import kestrel.log.EndNotices;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.ArchiveVisits;
@@ -19,6 +20,7 @@ import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.runtime.FolderDisk;
 
 /** Where a cluster's archive is: in the bucket that {@code credentials/archive.toml} names, or else in a folder. */
@@ -90,13 +92,17 @@ public final class ArchivePlace {
     }
 
     static Optional<Path> folderNotedIn(ClusterFolder backup) {
+        return pathNotedIn(backup).filter(Files::isDirectory);
+    }
+
+    /** The same, whether or not anything is there. */
+    static Optional<Path> pathNotedIn(ClusterFolder backup) {
         Path note = backup.path().resolve(NOTED_FOLDER);
         try {
             return Files.exists(note)
                     ? Optional.of(backup.path()
-                                    .resolve(Files.readString(note).stripTrailing())
-                                    .normalize())
-                            .filter(Files::isDirectory)
+                            .resolve(Files.readString(note).stripTrailing())
+                            .normalize())
                     : Optional.empty();
         } catch (IOException e) {
             throw CommandException.cannot("read", note, e);
@@ -129,10 +135,11 @@ public final class ArchivePlace {
 
     /** For the site's own processes and backups. Its calls fail while the archive is another site's. */
     public Disk openAsOwner() {
-        return openAsOwner(own(), () -> {});
+        Disk own = own();
+        return new InheritanceFile(cluster).over(new OwnedDisk(own, new ArchiveOwner(cluster, own)));
     }
 
-    /** The same for a process. A member of the first partition also marks it as the one in which it looks for notices. */
+    /** The same for a process. */
     Disk openFor(ProcessSpec process) {
         if (process.role() != Role.GATEWAY) {
             HostFolder.requireArchiveKeys(cluster, process.name());
@@ -141,13 +148,16 @@ public final class ArchivePlace {
                 Thread.ofPlatform().name("leave-folder").daemon().start(this::leaveFolder);
             }
         }
-        if (process.role() != Role.FUNDS || process.partition() != 0) {
-            return openAsOwner();
-        }
-        Disk own = own();
-        WatchedArchive watched =
-                own instanceof BucketDisk bucket ? WatchedArchive.in(bucket) : WatchedArchive.in(folder);
-        return openAsOwner(own, () -> watched.markAsWatchedBy(cluster.file(), process.name()));
+        return openAsOwner();
+    }
+
+    ArchiveMark markOf(ProcessSpec process) {
+        return process.role() != Role.FUNDS
+                ? ArchiveMark.NONE
+                : new MarkKeeper(
+                        cluster,
+                        process,
+                        own() instanceof BucketDisk bucket ? WatchedArchive.in(bucket) : WatchedArchive.in(folder));
     }
 
     /** For a host that has been given a bucket. Storage that is away is marked at a later start. */
@@ -158,10 +168,6 @@ public final class ArchivePlace {
             Progress.say(
                     "cannot mark " + folder + " as left for the bucket, so restore nothing from it: " + e.getMessage());
         }
-    }
-
-    private Disk openAsOwner(Disk own, Runnable onClaimed) {
-        return new InheritanceFile(cluster).over(new OwnedDisk(own, new ArchiveOwner(cluster, own, onClaimed)));
     }
 
     /** Says so if the archive is a folder that can be read, and is another site's. */
@@ -204,6 +210,8 @@ public final class ArchivePlace {
 
     /** Makes a bucket the archive of processes that start later. */
     void use(BucketSpec spec) {
+        bucket().filter(former -> !ArchiveSpot.of(spec).continues(ArchiveSpot.of(former)))
+                .ifPresent(former -> leave(former, spec));
         WatchedArchive.in(folder).markAsLeft();
         try {
             String restored = history == History.UNKNOWN ? "" : "history = " + history + "\n";
@@ -211,6 +219,28 @@ public final class ArchivePlace {
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
         }
+    }
+
+    /** Another endpoint may serve a copy of the bucket, and a notice in the original would then stop nothing. */
+    private void leave(BucketSpec former, BucketSpec next) {
+        ArchiveSpot spot = ArchiveSpot.of(former);
+        WatchedArchive present = WatchedArchive.in(disk(next));
+        try {
+            WatchedArchive original = WatchedArchive.in(disk(former));
+            original.giveUp(spot);
+            new EndNotices(original.disk).afreshAfter(history).ifPresent(new EndNotices(present.disk)::post);
+        } catch (UncheckedIOException e) {
+            if (present.marks(clusterId, Watcher.of(cluster.file())).stream()
+                    .anyMatch(mark -> mark.spot().equals(spot))) {
+                throw new CommandException(
+                        former
+                                + " cannot be marked as left, so a venue that is restored from there would open beside this one: "
+                                + e.getMessage() + ". If that endpoint is gone for good, delete the objects in " + next
+                                + "/" + WatchedArchive.FOLDER + "/, and run this again",
+                        e);
+            }
+        }
+        present.giveUp(spot);
     }
 
     public boolean hasSegmentsInFolder() {

@@ -32,6 +32,7 @@ import kestrel.platform.Tls;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +166,11 @@ public final class ClusterFolder {
     /** Opens a process's disks and starts it on a loop. The caller holds its {@link #lock}. */
     public Node newNode(String name, Platform platform) {
         return newNode(
-                name, platform, FolderDisk.ofCopies(dataDir(name)), new ArchivePlace(this).openFor(member(name)));
+                name,
+                platform,
+                FolderDisk.ofCopies(dataDir(name)),
+                new ArchivePlace(this).openFor(member(name)),
+                new ArchivePlace(this).markOf(member(name)));
     }
 
     /** The same, on a machine that may be made sick. */
@@ -174,20 +179,26 @@ public final class ClusterFolder {
                 name,
                 machine,
                 machine.disk(FolderDisk.ofCopies(dataDir(name))),
-                new ArchivePlace(this).openFor(member(name)));
+                new ArchivePlace(this).openFor(member(name)),
+                new ArchivePlace(this).markOf(member(name)));
     }
 
     /** The same, with another folder as the archive. */
     public Node newNode(String name, Platform platform, Path archive) {
-        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new FolderDisk(archive));
+        return newNode(name, platform, FolderDisk.ofCopies(dataDir(name)), new FolderDisk(archive), ArchiveMark.NONE);
     }
 
     /** The same, for a cluster that will be thrown away: nothing that it writes waits for the device. */
     public Node newStandIn(String name, Platform platform) {
-        return newNode(name, platform, FolderDisk.unsynced(dataDir(name)), FolderDisk.unsynced(archiveDir()));
+        return newNode(
+                name,
+                platform,
+                FolderDisk.unsynced(dataDir(name)),
+                FolderDisk.unsynced(archiveDir()),
+                ArchiveMark.NONE);
     }
 
-    private Node newNode(String name, Platform platform, Disk data, Disk archive) {
+    private Node newNode(String name, Platform platform, Disk data, Disk archive, ArchiveMark mark) {
         ClusterSpec spec = spec(member(name));
         SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
         return new Node(
@@ -198,6 +209,7 @@ public final class ClusterFolder {
                 platform,
                 data,
                 archive,
+                mark,
                 new Predecessors(this),
                 new Quirks(plantedDefect(name)));
     }

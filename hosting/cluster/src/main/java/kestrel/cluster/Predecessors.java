@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import kestrel.bucket.BucketDisk;
@@ -32,12 +34,16 @@ public final class Predecessors implements OldArchives {
     private static final String UP_TO = "restored-up-to";
     private static final String OWN = "own" + STORAGE;
     private static final String FOLLOWED = "followed" + STORAGE;
+    /** Begins the note of an archive that the restore did not reach. An opening does not wait for it. */
+    private static final String AWAY = "away-";
+
     private static final String UNNAMED =
             "it was itself restored and never opened, and its backup does not name the cluster before it";
     private static final long SIGNING_PATIENCE_SECONDS = 10;
 
     private final ClusterFolder cluster;
     private final Path notes;
+    private volatile boolean hasPosted;
 
     public Predecessors(ClusterFolder cluster) {
         this.cluster = cluster;
@@ -46,42 +52,45 @@ public final class Predecessors implements OldArchives {
     }
 
     /**
-     * Notes those that can be reached: where the backup says that the archive is, and the named ones. Returns whether the old cluster watches them.
+     * Notes where the backup says that the archive is, and the named ones. Returns why notices there might not stop the old cluster.
      *
      * @param named folders, or files that name a bucket
      * @param last the venue with which the restored log ended
      */
-    public boolean note(ClusterFolder backup, List<Path> named, Venue last) {
+    public Optional<String> note(ClusterFolder backup, List<Path> named, Venue last) {
         Predecessors earlier = new Predecessors(backup);
         // A restored venue that never opened never ended the cluster before it, so all that it owed is inherited.
         boolean inherits = last.owesFence() && earlier.namesAllBefore(last);
         List<Path> places = new ArrayList<>(named);
-        ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
-        places.add(new ArchivePlace(backup).file());
+        ArchivePlace.pathNotedIn(backup).ifPresent(places::add);
+        Optional.of(new ArchivePlace(backup).file()).filter(Files::exists).ifPresent(places::add);
         boolean isOfStandby = backup.file().site() > last.sites().live();
         Set<Path> owed = new HashSet<>();
-        for (Path note : earlier.archiveNotes()) {
+        for (Path note : earlier.placeNotes()) {
             if (note.endsWith(FOLLOWED) && !isOfStandby) {
                 continue;
             }
             Path place = isBucket(note) ? note : storageIn(note);
             places.add(place);
-            if (inherits && !note.endsWith(OWN)) {
+            if (inherits && !note.endsWith(OWN) && !isAway(note)) {
                 owed.add(place.toAbsolutePath().normalize());
             }
         }
         places.replaceAll(
                 place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
-        places.removeIf(place -> place.startsWith(cluster.path()) || !(owed.contains(place) || canPostIn(place)));
+        places.removeIf(place -> place.startsWith(cluster.path()));
+        List<Path> distinct = places.stream().distinct().toList();
 
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
-            for (int i = 0; i < places.size(); i++) {
-                Path place = places.get(i);
+            for (int i = 0; i < distinct.size(); i++) {
+                Path place = distinct.get(i);
                 boolean isFolder = !Files.isRegularFile(place);
                 DurableFiles.write(
-                        notes.resolve(i + (isFolder ? STORAGE : BUCKET)),
+                        notes.resolve((owed.contains(place) || canPostIn(place) ? "" : AWAY)
+                                + i
+                                + (isFolder ? STORAGE : BUCKET)),
                         isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
@@ -107,9 +116,9 @@ public final class Predecessors implements OldArchives {
         }
         DurableFiles.syncTree(notes);
         try {
-            return WatchedArchive.areWatchedBy(archives(), cluster.file().id(), upTo().cluster());
-        } catch (UncheckedIOException | CommandException _) {
-            return false;
+            return WatchedArchive.doubt(archives(), cluster.file().id(), upTo().cluster());
+        } catch (UncheckedIOException | CommandException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
@@ -127,10 +136,39 @@ public final class Predecessors implements OldArchives {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
         try {
-            return new Succession(cluster, upTo(), archives()).post();
+            Posting posting = new Succession(cluster, upTo(), archives()).post();
+            if (posting.failure().isEmpty()) {
+                hasPosted = true;
+            }
+            return posting;
         } catch (UncheckedIOException | CommandException | ConfigurationException e) {
             return Posting.failed(String.valueOf(e.getMessage()));
         }
+    }
+
+    @Override
+    public List<Debt> debts() {
+        // An earlier release noted archives that have no marks, and so cannot be told from another venue's.
+        return Files.exists(notes.resolve(UP_TO))
+                ? placeNotes().stream().map(this::debt).toList()
+                : List.of();
+    }
+
+    private Debt debt(Path note) {
+        // A bucket's connections are kept from one try to the next.
+        Map<Path, List<WatchedArchive>> buckets = new ConcurrentHashMap<>();
+        return () -> {
+            if (hasPosted || Files.notExists(note)) {
+                return Outcome.PAID;
+            }
+            try {
+                List<WatchedArchive> found = ofThisVenue(
+                        isBucket(note) ? buckets.computeIfAbsent(note, this::archivesOf) : archivesOf(note));
+                return found.isEmpty() ? Outcome.OWED : new Succession(cluster, upTo(), found).postLate();
+            } catch (CommandException | ConfigurationException _) {
+                return Outcome.OWED;
+            }
+        };
     }
 
     /** For a command: returns once the old cluster confirms nothing more, if it reaches its archive. */
@@ -148,17 +186,22 @@ public final class Predecessors implements OldArchives {
         }
     }
 
-    /** For a venue that opens on the operator's word: lets a later restore learn of it, as far as the old archives answer. */
+    /** For a venue that opens on the operator's word: signs and posts the notice, as far as the old archives answer. */
     public void sign() {
         CompletableFuture.allOf(archiveNotes().stream()
                         .map(note -> CompletableFuture.runAsync(
-                                () -> new Succession(cluster, upTo(), archivesOf(note)).sign(),
+                                () -> {
+                                    Succession succession =
+                                            new Succession(cluster, upTo(), ofThisVenue(archivesOf(note)));
+                                    var _ = succession.sign();
+                                    succession.postNotices();
+                                },
                                 Thread.ofPlatform().daemon()::start))
                         .toArray(CompletableFuture<?>[]::new))
                 .orTimeout(SIGNING_PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     Progress.say(
-                            "an old archive is out of reach, so another restore from it would not learn of this venue");
+                            "an old archive is out of reach; funds goes on trying it, and until then another restore from it would not learn of this venue");
                     return null;
                 })
                 .join();
@@ -170,7 +213,9 @@ public final class Predecessors implements OldArchives {
 
     /** None if a bucket's key is among them, since a part would pass for the whole. */
     List<Path> notesWithoutKeys() {
-        return notes().stream().anyMatch(Predecessors::isBucket) ? List.of() : notes();
+        return archiveNotes().stream().anyMatch(Predecessors::isBucket)
+                ? List.of()
+                : notes().stream().filter(note -> !isBucket(note)).toList();
     }
 
     void copyTo(Path backup, boolean withKeys) {
@@ -224,7 +269,16 @@ public final class Predecessors implements OldArchives {
         return Files.notExists(file) ? RestoredUpTo.START : TomlFile.read(file, RestoredUpTo::read);
     }
 
+    /** Those that must have the notice before the venue opens. */
     private List<Path> archiveNotes() {
+        return placeNotes().stream().filter(note -> !isAway(note)).toList();
+    }
+
+    private static boolean isAway(Path note) {
+        return String.valueOf(note.getFileName()).startsWith(AWAY);
+    }
+
+    private List<Path> placeNotes() {
         return notes().stream().filter(note -> !note.endsWith(UP_TO)).toList();
     }
 
@@ -256,6 +310,12 @@ public final class Predecessors implements OldArchives {
             throw new CommandException("the old archive is not in " + storage + " on this host");
         }
         return archives.stream().map(WatchedArchive::in).toList();
+    }
+
+    private List<WatchedArchive> ofThisVenue(List<WatchedArchive> archives) {
+        return archives.stream()
+                .filter(archive -> archive.isOf(cluster.file().id()))
+                .toList();
     }
 
     private boolean canPostIn(Path place) {

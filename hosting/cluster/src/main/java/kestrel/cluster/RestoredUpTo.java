@@ -17,7 +17,8 @@ record RestoredUpTo(long history, long venueVersion, Watcher cluster, String dou
         return new RestoredUpTo(
                 toml.number("history"),
                 toml.number("venue"),
-                new Watcher(toml.number("cluster_history"), toml.count("cluster_site")),
+                new Watcher(
+                        toml.number("cluster_history"), toml.count("cluster_site"), toml.number("cluster_promoted_us")),
                 toml.text("doubt"));
     }
 
@@ -32,7 +33,15 @@ record RestoredUpTo(long history, long venueVersion, Watcher cluster, String dou
                 venue = %s
                 cluster_history = %s
                 cluster_site = %s
+                cluster_promoted_us = %s
                 doubt = "%s"
-                """.formatted(TomlFile.VERSION, history, venueVersion, cluster.history(), cluster.site(), doubt);
+                """.formatted(
+                        TomlFile.VERSION,
+                        history,
+                        venueVersion,
+                        cluster.history(),
+                        cluster.site(),
+                        cluster.promotedMicros(),
+                        doubt);
     }
 }

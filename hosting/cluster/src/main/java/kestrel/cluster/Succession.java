@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -14,6 +16,7 @@ import kestrel.log.EndNotices;
 import kestrel.protocol.Sites;
 import kestrel.replication.site.PairNotes;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives.Outcome;
 import kestrel.replication.watch.OldArchives.Posting;
 
 /**
@@ -21,8 +24,6 @@ import kestrel.replication.watch.OldArchives.Posting;
  * and the standbys of both. It blocks, and throws if an archive or a witness cannot be reached.
  */
 final class Succession {
-    static final String NO_ARCHIVE =
-            "no archive of it is known that two of its funds members watch, as they would not a copy";
     static final String NEEDS_NO_LEASE =
             "its standby was detached, so its live site needs no lease, and no archive here is known to be that site's";
 
@@ -46,11 +47,7 @@ final class Succession {
         if (rivals.higher(history) != null) {
             return Posting.failed(mayRun(rivals.last()));
         }
-        String doubt = !upTo.doubt().isEmpty() || isWatchedBy(upTo.cluster()) ? upTo.doubt() : NO_ARCHIVE;
-        for (long rival : rivals.tailSet(upTo.history(), false)) {
-            doubt = doubt.isEmpty() && !isWatchedBy(Watcher.restoredAs(rival)) ? mayRun(rival) : doubt;
-        }
-
+        String doubt = upTo.doubt();
         List<PairNotes.Note> standbys = archives.stream()
                 .flatMap(archive -> PairNotes.in(archive.disk, clusterId).stream())
                 .toList();
@@ -66,8 +63,12 @@ final class Succession {
             }
             leaseNanos = Math.max(leaseNanos, pair.leaseEndsWithinNanos());
         }
-        archives.forEach(archive ->
-                new EndNotices(archive.disk).post(history, UUID.randomUUID().toString()));
+        postNotices();
+        // Only now, since a member that takes its mark back looks for a notice one last time.
+        doubt = doubt.isEmpty() ? doubtAbout(upTo.cluster()).orElse("") : doubt;
+        for (long rival : rivals.tailSet(upTo.history(), false)) {
+            doubt = doubt.isEmpty() && doubtAbout(Watcher.restoredAs(rival)).isPresent() ? mayRun(rival) : doubt;
+        }
         // A standby that cannot read the witness grants leases until it has seen its own notice.
         return doubt.isEmpty() ? new Posting(Fence.STOPS_WITHIN_NANOS + leaseNanos, "") : Posting.failed(doubt);
     }
@@ -90,8 +91,35 @@ final class Succession {
         return rivals;
     }
 
-    private boolean isWatchedBy(Watcher cluster) {
-        return WatchedArchive.areWatchedBy(archives, clusterId, cluster);
+    /** After {@link #sign}, so an archive with this venue's notice is known to have its signature. */
+    void postNotices() {
+        // Other heirs' come first, since a repeat goes only by the noted ones.
+        archives.reversed()
+                .forEach(archive -> new EndNotices(archive.disk)
+                        .post(history, UUID.randomUUID().toString()));
+    }
+
+    /** For a venue that is open already. A later heir that signed first has not learnt of it, and ends it by its notice here. */
+    Outcome postLate() {
+        List<EndNotices> untold = archives.stream()
+                .map(archive -> new EndNotices(archive.disk))
+                .filter(notices -> !notices.afresh().contains(history))
+                .toList();
+        if (untold.isEmpty()) {
+            return Outcome.PAID;
+        }
+        OptionalLong successor = untold.stream()
+                .flatMapToLong(notices -> notices.afreshAfter(history).stream())
+                .max();
+        if (successor.isPresent() || sign().higher(history) != null) {
+            return new Outcome(false, successor);
+        }
+        postNotices();
+        return Outcome.PAID;
+    }
+
+    private Optional<String> doubtAbout(Watcher cluster) {
+        return WatchedArchive.doubt(archives, clusterId, cluster);
     }
 
     private static String mayRun(long rival) {

@@ -23,7 +23,11 @@ public final class ThisMachine {
     private ThisMachine() {}
 
     public static boolean hosts(ProcessSpec member) {
-        return IS_HERE.computeIfAbsent(member.address().host(), ThisMachine::isHere);
+        return has(member.address().host());
+    }
+
+    static boolean has(String host) {
+        return IS_HERE.computeIfAbsent(host, ThisMachine::isHere);
     }
 
     public static List<ProcessSpec> members(ClusterFolder folder) {

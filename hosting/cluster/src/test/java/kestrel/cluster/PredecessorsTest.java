@@ -10,18 +10,24 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
 import kestrel.log.EndNotices;
+import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Asset;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
+import kestrel.replication.watch.ArchiveMark.Finding;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.OldArchives.Debt;
+import kestrel.replication.watch.OldArchives.Outcome;
 import kestrel.replication.watch.OldArchives.Posting;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
@@ -145,7 +151,7 @@ class PredecessorsTest {
         ClusterFolder vouched = restore(first, ALONE, false);
         run(vouched, Role.FUNDS);
         new Predecessors(vouched).sign();
-        assertThat(noticeFor(first)).isEmpty();
+        assertThat(noticeFor(first)).hasValue(vouched.file().history());
 
         ClusterFolder later = open(restore(first, ALONE, false));
 
@@ -179,19 +185,18 @@ class PredecessorsTest {
 
     @Test
     void aCopyOfTheArchiveDoesNotPassForIt() throws Exception {
-        Path copy = files.resolve("copy");
-        // Marks are told apart by the second in which they were made.
-        Thread.sleep(1_100);
-        DurableFiles.createEmpty(copy, "rwxr-xr-x");
-        try (Stream<Path> tree = Files.walk(first.archiveDir())) {
-            for (Path file : tree.skip(1).toList()) {
-                Files.copy(file, copy.resolve(first.archiveDir().relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
-            }
-        }
+        Path copy = copyOf(first.archiveDir());
         Path remounted = Files.move(first.archiveDir(), files.resolve("remounted"));
 
         assertThat(post(restore(first, ALONE, false, copy)).failure()).contains("no archive of it is known");
-        assertThat(post(restore(first, ALONE, false, remounted)).failure()).isEmpty();
+        ClusterFolder restored = restore(first, ALONE, false, remounted);
+        assertThat(post(restored).failure())
+                .as("while its members could start without it")
+                .contains("no archive of it is known");
+
+        ClusterFolder.deleteTree(first.path());
+
+        assertThat(post(restored).failure()).isEmpty();
     }
 
     @Test
@@ -238,10 +243,7 @@ class PredecessorsTest {
     /** A detach by force may never have reached the witness, and the live site then needs no lease. */
     @Test
     void aStandbysBackupNeedsTheLiveSitesArchive() throws IOException {
-        WitnessPlace place = new WitnessPlace(attached.sites().witness(), null);
-        ClusterFolder standby = new StandbyFolder(first, first.members(), 1, files.resolve("standby"), null)
-                .write(first.members(), 7, place, _ -> {});
-        run(standby, Role.FUNDS);
+        ClusterFolder standby = standby("standby");
         ClusterFolder restored = open(restore(standby, attached, true));
         assertThat(noticeFor(first)).hasValue(restored.file().history());
 
@@ -252,13 +254,16 @@ class PredecessorsTest {
 
     /** Another venue could be restored from another host's, and neither would learn of the other. */
     @Test
-    void theArchiveOfOneMemberAloneDoesNotPass() throws IOException {
+    void theArchivesOfSomeMembersDoNotPass() throws IOException {
         ClusterFolder.deleteTree(first.archiveDir());
         run(first, "funds-0");
         ClusterFolder restored = restore(first, ALONE, true);
         assertThat(post(restored).failure()).contains("no archive of it is known");
 
         run(first, "funds-2");
+        assertThat(post(restored).failure()).contains("other than funds-0 and funds-2");
+
+        run(first, "funds-1");
 
         assertThat(post(restored).failure()).isEmpty();
     }
@@ -275,11 +280,174 @@ class PredecessorsTest {
         while (!WatchedArchive.wasLeft(FolderDisk.readOnly(first.archiveDir()))) {
             Thread.sleep(10);
         }
-        assertThat(WatchedArchive.areWatchedBy(
+        assertThat(WatchedArchive.doubt(
                         List.of(WatchedArchive.in(first.archiveDir())),
                         first.file().id(),
                         Watcher.FIRST))
-                .isFalse();
+                .isPresent();
+    }
+
+    @Test
+    void theArchivesOfReplacedMembersDoNotPass() throws IOException {
+        ClusterFolder restored = restore(first, ALONE, true);
+        var _ = keep(first, "funds-2", moved("funds-0"), Sites.FIRST);
+        assertThat(post(restored).failure()).isEmpty();
+
+        var _ = keep(first, "funds-2", moved("funds-0", "funds-1"), Sites.FIRST);
+
+        assertThat(post(restored).failure()).contains("other than funds-2");
+    }
+
+    @Test
+    void aDiscardedStandbysArchiveDoesNotPassForThePromotedOnes() throws IOException {
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        ClusterFolder discarded = standby("discarded");
+        ClusterFolder live = standby("live");
+        var _ = keep(live, "funds-0", Whereabouts.NONE, promoted.sites());
+        Path away = Files.move(live.archiveDir(), files.resolve("away"));
+
+        assertThat(post(restore(live, promoted, false, discarded.archiveDir())).failure())
+                .contains("no archive of it is known");
+
+        Files.move(away, live.archiveDir());
+        assertThat(post(restore(live, promoted, false)).failure()).isEmpty();
+    }
+
+    @Test
+    void aMemberThatStartsOnACopyTakesBackItsMarkInTheOriginal() throws Exception {
+        Path original = onStorage();
+        ClusterFolder restored = restore(first, ALONE, false, original);
+        useStorage(copyOf(original));
+        new EndNotices(new FolderDisk(original)).post(restored.file().history());
+
+        assertThat(keep(first, "funds-0").successor()).hasValue(restored.file().history());
+        assertThat(WatchedArchive.in(original).marks(first.file().id(), Watcher.FIRST))
+                .extracting(WatchMark::member)
+                .containsOnly("funds-1", "funds-2");
+    }
+
+    @Test
+    void aMemberOnACopyWhoseOriginalIsOutOfReachWaitsForTheOperator() throws Exception {
+        Path original = onStorage();
+        useStorage(copyOf(original));
+        Files.move(original, files.resolve("unmounted"));
+
+        assertThat(keep(first, "funds-0").obstacle()).contains(original.toString(), "delete watched/");
+
+        ClusterFolder.deleteTree(first.archiveDir().resolve(WatchedArchive.FOLDER));
+        assertThat(keep(first, "funds-0")).isEqualTo(Finding.NOTHING);
+    }
+
+    @Test
+    void anArchiveThatIsPutBackInItsOwnPlaceStopsNoMemberAndTheOriginalDoesNotPass() throws Exception {
+        Path copy = copyOf(first.archiveDir());
+        Path original = Files.move(first.archiveDir(), files.resolve("original"));
+        ClusterFolder restored = restore(first, ALONE, false, original);
+        Files.move(copy, first.archiveDir());
+
+        run(first, Role.FUNDS);
+
+        assertThat(post(restored).failure()).contains("no archive of it is known");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpenVenueSignsAnOldArchiveThatComesBack(boolean awayAtTheRestore) throws IOException {
+        ClusterFolder early = restore(first, ALONE, false);
+        Path away = Files.move(first.archiveDir(), files.resolve("away"));
+        ClusterFolder vouched = awayAtTheRestore ? restore(first, ALONE, false) : early;
+        run(vouched, Role.FUNDS);
+        assertThat(pay(vouched)).containsOnly(Outcome.OWED);
+        Files.move(away, first.archiveDir());
+
+        assertThat(pay(vouched)).contains(Outcome.PAID);
+
+        assertThat(noticeFor(first)).hasValue(vouched.file().history());
+        ClusterFolder later = open(restore(first, ALONE, false));
+        assertThat(noticeFor(vouched)).hasValue(later.file().history());
+    }
+
+    @Test
+    void anOpenVenueGoesOnWatchingAnOldArchiveThatALaterHeirSignedFirst() throws IOException {
+        ClusterFolder vouched = restore(first, ALONE, false);
+        ClusterFolder later = restore(first, ALONE, false);
+        Succession opening = new Succession(later, RestoredUpTo.START, List.of(WatchedArchive.in(first.archiveDir())));
+        assertThat(opening.sign()).isEmpty();
+        assertThat(pay(vouched)).containsOnly(Outcome.OWED);
+
+        opening.postNotices();
+
+        assertThat(pay(vouched))
+                .contains(new Outcome(false, OptionalLong.of(later.file().history())));
+    }
+
+    @Test
+    void anotherVenueThatTakesTheOldArchivesPathGetsNoLateNotice() throws IOException {
+        ClusterFolder vouched = restore(first, ALONE, false);
+        ClusterFolder.deleteTree(first.path());
+        ClusterFolder stranger = ClusterFolder.create(first.path(), new ClusterPlan(Layout.SMALL), LISTING);
+        run(stranger, Role.FUNDS);
+
+        assertThat(pay(vouched)).containsOnly(Outcome.OWED);
+        new Predecessors(vouched).sign();
+
+        assertThat(noticeFor(stranger)).isEmpty();
+    }
+
+    private static List<Outcome> pay(ClusterFolder open) {
+        return new Predecessors(open).debts().stream().map(Debt::pay).toList();
+    }
+
+    private static Whereabouts moved(String... members) {
+        return new Whereabouts(
+                History.FIRST,
+                1,
+                Stream.of(members)
+                        .map(name -> new Enrolment(name, "funds", "127.0.0.9", 1, 0, "a"))
+                        .toList(),
+                List.of(),
+                Stream.of(members).collect(Collectors.toMap(name -> name, _ -> 1L)));
+    }
+
+    private ClusterFolder standby(String name) {
+        ClusterFolder standby = new StandbyFolder(first, first.members(), 1, files.resolve(name), null)
+                .write(first.members(), 7, new WitnessPlace(attached.sites().witness(), null), _ -> {});
+        run(standby, Role.FUNDS);
+        return standby;
+    }
+
+    /** Puts the first cluster's archive behind a link. */
+    private Path onStorage() throws IOException {
+        Path storage = Files.move(first.archiveDir(), files.resolve("storage"));
+        useStorage(storage);
+        run(first, Role.FUNDS);
+        return storage;
+    }
+
+    private void useStorage(Path storage) throws IOException {
+        Files.deleteIfExists(first.archiveDir());
+        Files.createSymbolicLink(first.archiveDir(), storage);
+    }
+
+    private Path copyOf(Path archive) throws Exception {
+        Path copy = files.resolve("copy");
+        // Marks are told apart by the second in which they were made.
+        Thread.sleep(1_100);
+        DurableFiles.createEmpty(copy, "rwxr-xr-x");
+        try (Stream<Path> tree = Files.walk(archive)) {
+            for (Path file : tree.skip(1).toList()) {
+                Files.copy(file, copy.resolve(archive.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+        return copy;
+    }
+
+    private static Finding keep(ClusterFolder cluster, String member) {
+        return keep(cluster, member, Whereabouts.NONE, Sites.FIRST);
+    }
+
+    private static Finding keep(ClusterFolder cluster, String member, Whereabouts known, Sites sites) {
+        return new ArchivePlace(cluster).markOf(cluster.member(member)).keep(known, sites, () -> true);
     }
 
     private static void run(ClusterFolder cluster, Role role) {
@@ -291,6 +459,7 @@ class PredecessorsTest {
                 .openFor(cluster.member(process))
                 .create("funds-0/stored")
                 .close();
+        assertThat(keep(cluster, process)).isEqualTo(Finding.NOTHING);
     }
 
     private static ClusterFolder open(ClusterFolder restored) {

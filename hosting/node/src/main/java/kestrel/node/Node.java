@@ -33,6 +33,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.Genesis;
 import kestrel.replication.OrderMachine;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.MemberReplacement;
 import kestrel.replication.watch.OldArchives;
 import kestrel.state.Memory;
@@ -72,6 +73,7 @@ public final class Node implements Agent {
             Platform platform,
             Disk disk,
             Disk archiveDisk,
+            ArchiveMark archiveMark,
             OldArchives oldArchives,
             Quirks quirks) {
         ProcessSpec process = spec.process(name);
@@ -99,7 +101,8 @@ public final class Node implements Agent {
                     mesh,
                     leaders,
                     data,
-                    () -> new Services(mesh, leaders, condition, site, data, archiveDisk, oldArchives, quirks));
+                    () -> new Services(
+                            mesh, leaders, condition, site, data, archiveDisk, archiveMark, oldArchives, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;

@@ -44,6 +44,7 @@ import kestrel.replication.FundsReplica;
 import kestrel.replication.OrderReplica;
 import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldArchives;
 import kestrel.replication.watch.OldCluster;
@@ -75,6 +76,7 @@ final class Services implements Agent {
             SiteSpec site,
             DataFolder data,
             Disk archiveDisk,
+            ArchiveMark archiveMark,
             OldArchives oldArchives,
             Quirks quirks) {
         disk = data.top.disk();
@@ -96,7 +98,7 @@ final class Services implements Agent {
         if (funds) {
             Archive archive = Archive.ofTail(archived, mesh.self());
             historian = new Historian(host, archive, index);
-            Fence fence = new Fence(host, archiveDisk, data.filedHistory);
+            Fence fence = new Fence(host, archiveDisk, data.filedHistory, archiveMark, oldArchives);
             replica = process.keepsOrderLog()
                     ? new OrderReplica(host, leaders, condition, fence, site, archive)
                     : new FundsReplica(

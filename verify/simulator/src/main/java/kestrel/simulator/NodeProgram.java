@@ -22,6 +22,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Stamp;
 import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.OldArchives;
 
 /** A node of this release. */
@@ -49,6 +50,7 @@ public final class NodeProgram implements Program {
                 platform,
                 launch.disk(),
                 launch.archive(),
+                ArchiveMark.NONE,
                 OldArchives.UNKNOWN,
                 quirks);
     }

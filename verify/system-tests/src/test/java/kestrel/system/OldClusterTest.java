@@ -189,6 +189,52 @@ class OldClusterTest {
         }
     }
 
+    @Test
+    void aVenueThatTheOldArchiveNeverLearntOfIsEndedByALaterRestore() throws IOException {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            var _ = backUp(old);
+            Path away = Files.move(old.folder.archiveDir(), files.resolve("away"));
+
+            try (TestCluster vouched = restore("vouched")) {
+                vouched.succeed("up");
+                vouched.succeed("venue end-old-cluster --without-notice");
+                vouched.succeed("venue open");
+                vouched.succeed("down");
+                Files.move(away, old.folder.archiveDir());
+                try (TestCluster later = restore("later")) {
+                    later.succeed("up");
+                    later.succeed("venue open");
+                }
+
+                assertThat(vouched.run("up").err()).contains("has opened elsewhere");
+            }
+        }
+    }
+
+    @Test
+    void aVenueOnACopyOfItsArchiveStaysDownWhileTheOriginalPassesForIt() throws IOException, InterruptedException {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            var _ = backUp(old);
+            Path original = Files.move(old.folder.archiveDir(), files.resolve("unmounted"));
+            Path copy = files.resolve("copy");
+            // Storage is told apart by the second in which it was first used.
+            Thread.sleep(1_100);
+            assertThat(new ProcessBuilder("cp", "-a", original.toString(), copy.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            Files.createSymbolicLink(old.folder.archiveDir(), copy);
+
+            assertThat(old.run("up").err()).contains("a venue that is restored from there would open beside this one");
+
+            ClusterFolder.deleteTree(original.resolve("watched"));
+            ClusterFolder.deleteTree(copy.resolve("watched"));
+            old.handle.down();
+            old.succeed("up");
+            old.trade(10);
+        }
+    }
+
     /** Leaves it stopped, and returns where its notices would be. */
     private Path backUp(TestCluster old) {
         old.upAndFund();

@@ -1,91 +1,77 @@
 package kestrel.replication.watch;
 
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import kestrel.log.EndNotices;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Disk;
-import kestrel.platform.Platform;
+import kestrel.protocol.Sites;
+import kestrel.protocol.Venue;
+import kestrel.replication.watch.ArchiveMark.Finding;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a funds member for good once its venue has been restored and opened elsewhere. It looks for {@link EndNotices} in the
  * archive all the time, keeps one that it finds, and tells the other members, whose way to the archive may be cut.
  *
- * <p>A member that has just started, or was paused, may have missed a notice. So it takes no part until it has looked again, or
- * has found the archive to be away. An archive that is away must not stop trading, and so fences nothing meanwhile.
+ * <p>A member takes no part while it may have missed a notice: until its {@link Vigil} is up to date, and while its {@link ArchiveMark}
+ * stands in storage where it no longer looks. An archive that is away must not stop trading, and so fences nothing meanwhile.
  */
 public final class Fence {
-    private static final long LOOK_GAP_NANOS = 2_000_000_000L;
-    /** A look that has taken this long may hang, so the next begins beside it. */
-    private static final long STALL_NANOS = 1_000_000_000L;
+    /** A member that reaches its archive has stopped this long after a notice was posted. */
+    public static final long STOPS_WITHIN_NANOS = Vigil.SEES_WITHIN_NANOS;
 
-    private static final long PAUSE_NANOS = 2_000_000_000L;
+    private static final long TELL_GAP_NANOS = 50_000_000;
 
-    /** A member that reaches its archive has stopped this long after a notice was posted. It allows as long again for a look. */
-    public static final long STOPS_WITHIN_NANOS = 2 * LOOK_GAP_NANOS + PAUSE_NANOS;
-
-    // The archive is away once it has been silent for this long while the process ran, or has failed this often in a
-    // row.
-    private static final long SILENCE_NANOS = 10_000_000_000L;
-    private static final int FAILURES = 3;
-    private static final long RETRY_NANOS = 50_000_000;
-
-    private record Look(boolean answered, OptionalLong successor) {}
-
+    private final Host host;
     private final Mesh mesh;
-    private final Platform platform;
     private final Disk archiveDisk;
     private final EndNotices archive;
     private final EndNotices kept;
     private final long history;
-    private final Lookouts lookouts;
+    private final ArchiveMark mark;
+    private final Vigil<Optional<Finding>> vigil;
+    private final LateNotices lateNotices;
+
+    // Read by the looks.
+    private volatile Whereabouts whereabouts = Whereabouts.NONE;
+    private volatile Sites sites = Sites.FIRST;
 
     private OptionalLong successor;
-    private boolean mayHaveMissed = true;
-    private long pauses;
-    private long looks;
-    private long lookAt;
+    private String obstacle = "";
     private long tellAt;
-    private long silentNanos;
-    private int failures;
-    private long steppedAt;
-    private long steppedAtMicros;
 
     /** @param history the one that the cluster file names */
-    public Fence(Host host, Disk archiveDisk, long history) {
+    public Fence(Host host, Disk archiveDisk, long history, ArchiveMark mark, OldArchives oldArchives) {
+        this.host = host;
         mesh = host.mesh();
-        platform = host.platform();
         this.history = history;
         this.archiveDisk = archiveDisk;
+        this.mark = mark;
         archive = new EndNotices(archiveDisk);
         kept = new EndNotices(host.folder("").disk());
-        lookouts = new Lookouts(platform, "fence");
+        vigil = new Vigil<>(host.platform(), true, this::look, found -> found.ifPresent(this::onFinding));
         successor = kept.after(history);
-        steppedAt = platform.nanos();
-        steppedAtMicros = platform.wallMicros();
+        lateNotices = new LateNotices(host, oldArchives, this::end);
         mesh.on(MessageType.HISTORY_ENDED, (_, message) -> end(message.varint()));
     }
 
-    /** Whether the member may take part in this turn. Call it several times a second. */
-    public boolean admits(long nowNanos) {
-        noticePause(nowNanos);
+    /** Whether the member may take part in this turn. Call it several times a second, with the last committed venue. */
+    public boolean admits(@Nullable Venue venue, long nowNanos) {
         if (hasEnded()) {
             tellOthers(nowNanos);
             return false;
         }
-        if (lookouts.hasRoom() && nowNanos >= lookAt) {
-            lookAt = nowNanos + STALL_NANOS;
-            long number = ++looks;
-            long pausesBefore = pauses;
-            lookouts.submit(this::look, look -> onLook(look, pauses == pausesBefore, number == looks));
-        }
-        mayHaveMissed &= silentNanos < SILENCE_NANOS;
-        return !mayHaveMissed;
+        follow(mesh.whereabouts(), venue == null ? sites : venue.sites());
+        boolean hasSeenOldArchives = lateNotices.admits(venue, nowNanos);
+        return vigil.isUpToDate(nowNanos) && hasSeenOldArchives && obstacle.isEmpty();
     }
 
     /** Where it looks. */
@@ -97,33 +83,40 @@ public final class Fence {
         return successor.isPresent();
     }
 
-    /** For a member that {@link #hasEnded}. */
+    /** Whether only an operator can make the member take part again. */
+    public boolean staysDown() {
+        return hasEnded() || !obstacle.isEmpty();
+    }
+
+    /** For a member that {@link #staysDown}. */
     public String describe() {
-        return "the venue was restored and has opened elsewhere, as history " + successor.orElseThrow()
-                + ", so this cluster confirms nothing more. Stop it for good. If that was only a drill, see the runbooks";
+        return !hasEnded()
+                ? obstacle
+                : "the venue was restored and has opened elsewhere, as history " + successor.orElseThrow()
+                        + ", so this cluster confirms nothing more. Stop it for good. If that was only a drill, see the runbooks";
     }
 
-    /** The monotonic clock may stand still while a machine is suspended, and the wall clock then leaps. */
-    private void noticePause(long nowNanos) {
-        long micros = platform.wallMicros();
-        if (Math.max(nowNanos - steppedAt, (micros - steppedAtMicros) * 1000) > PAUSE_NANOS) {
-            mayHaveMissed = true;
-            pauses++;
-            failures = 0;
-            lookAt = nowNanos;
-        } else {
-            silentNanos += lookouts.isIdle() ? 0 : nowNanos - steppedAt;
+    private void follow(Whereabouts known, Sites now) {
+        if (!mark.equals(ArchiveMark.NONE) && !(known.placesAllAs(whereabouts) && now.equals(sites))) {
+            whereabouts = known;
+            sites = now;
+            vigil.lookSoon();
         }
-        steppedAt = nowNanos;
-        steppedAtMicros = micros;
     }
 
-    private Look look() {
+    private Vigil.Look<Optional<Finding>> look() {
         try {
-            return new Look(true, archive.afreshAfter(history));
+            return new Vigil.Look<>(
+                    true,
+                    ofNotice(archive.afreshAfter(history))
+                            .or(() -> Optional.of(mark.keep(whereabouts, sites, host::isArchiveThere))));
         } catch (UncheckedIOException _) {
-            return new Look(false, glance());
+            return new Vigil.Look<>(false, ofNotice(glance()));
         }
+    }
+
+    private static Optional<Finding> ofNotice(OptionalLong notice) {
+        return notice.isPresent() ? Optional.of(new Finding(notice, "")) : Optional.empty();
     }
 
     /** Storage that is full, or mounted only for reading, cannot be listed afresh, but may still show a notice. */
@@ -135,23 +128,19 @@ public final class Fence {
         }
     }
 
-    private void onLook(Look look, boolean beganAfterLastPause, boolean isLatest) {
-        look.successor.ifPresent(this::end);
-        silentNanos = look.answered ? 0 : silentNanos;
-        if (beganAfterLastPause) {
-            failures = look.answered ? 0 : Math.min(FAILURES, failures + 1);
-            mayHaveMissed &= !look.answered && failures < FAILURES;
-            if (isLatest) {
-                lookAt = platform.nanos() + (mayHaveMissed ? RETRY_NANOS : LOOK_GAP_NANOS);
-            }
+    private void onFinding(Finding found) {
+        found.successor().ifPresent(this::end);
+        if (!found.obstacle().isEmpty() && !found.obstacle().equals(obstacle)) {
+            host.platform().note(mesh.self() + " takes no part: " + found.obstacle());
         }
+        obstacle = found.obstacle();
     }
 
     private void end(long laterHistory) {
         if (!hasEnded()) {
             successor = OptionalLong.of(laterHistory);
             kept.post(laterHistory);
-            platform.note(describe());
+            host.platform().note(describe());
         }
     }
 
@@ -159,7 +148,7 @@ public final class Fence {
         if (nowNanos < tellAt) {
             return;
         }
-        tellAt = nowNanos + RETRY_NANOS;
+        tellAt = nowNanos + TELL_GAP_NANOS;
         for (ProcessSpec other : mesh.spec().processes()) {
             if (other.role() == Role.FUNDS && !other.name().equals(mesh.self())) {
                 Link link = mesh.link(other.name());

@@ -1,0 +1,107 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import kestrel.bucket.BucketSpec;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Key;
+import kestrel.runtime.FolderDisk;
+
+/**
+ * Which storage an archive is, and where one machine finds it. A copy of its files has another birth, and an image of its disk another
+ * address, machine or device.
+ *
+ * @param birth when the file system last changed the inode of the {@link ArchiveOwner}'s mark
+ * @param address a bucket's, or {@code HOST:PATH} for a network mount. Empty for a machine's own disk
+ */
+record ArchiveSpot(String birth, String address, String machine, long device, String path, String realPath) {
+    /** Machines that were made from one image may share the first. */
+    private static final String THIS_MACHINE =
+            Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));
+
+    static ArchiveSpot of(BucketSpec bucket) {
+        return new ArchiveSpot("", bucket.toString(), "", 0, "", "");
+    }
+
+    /** Blocks, and throws {@link UncheckedIOException} while the folder cannot be reached. */
+    static ArchiveSpot of(Path folder) {
+        FolderDisk disk = FolderDisk.readOnly(folder);
+        try {
+            List<Long> birth = new ArrayList<>();
+            for (String mark : ArchiveOwner.marksIn(disk)) {
+                FileTime changed =
+                        (FileTime) Files.getAttribute(folder.resolve(ArchiveOwner.FOLDER, mark), "unix:ctime");
+                // Some mounts show no finer time.
+                birth.add(changed.to(TimeUnit.SECONDS));
+            }
+            return new ArchiveSpot(
+                    birth.toString(),
+                    disk.networkAddress(),
+                    THIS_MACHINE,
+                    (Long) Files.getAttribute(folder, "unix:dev"),
+                    folder.toAbsolutePath().normalize().toString(),
+                    folder.toRealPath().toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + folder, e);
+        }
+    }
+
+    static ArchiveSpot read(Decoder in) {
+        return new ArchiveSpot(in.text(), in.text(), in.text(), in.i64(), in.text(), in.text());
+    }
+
+    Encoder write(Encoder out) {
+        return out.text(birth)
+                .text(address)
+                .text(machine)
+                .i64(device)
+                .text(path)
+                .text(realPath);
+    }
+
+    boolean isLocal() {
+        return address.isEmpty();
+    }
+
+    /**
+     * Whether a member that used {@code former} has left nothing behind that passes for it: this is that storage, perhaps renamed, or
+     * has taken its very place.
+     */
+    boolean continues(ArchiveSpot former) {
+        return address.equals(former.address)
+                && (!isLocal()
+                        || birth.equals(former.birth)
+                        || (machine.equals(former.machine)
+                                && device == former.device
+                                && realPath.equals(former.realPath)));
+    }
+
+    /** Whether this mounts a folder of that host's own disk. */
+    boolean mounts(String host, ArchiveSpot local) {
+        return address.equals(host + ":" + local.realPath) || address.equals(host + ":" + local.path);
+    }
+
+    /** Of a network mount. */
+    String server() {
+        return address.substring(0, Math.max(0, address.indexOf(":/")));
+    }
+
+    String describe() {
+        return isLocal() ? realPath + (machine.equals(THIS_MACHINE) ? "" : " of another machine") : address;
+    }
+
+    private static String textOf(String file) {
+        try {
+            return Files.readString(Path.of(file));
+        } catch (IOException _) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package kestrel.cluster;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import kestrel.log.EndNotices;
+import kestrel.pipeline.mesh.Whereabouts;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Sites;
+import kestrel.replication.watch.ArchiveMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a funds member's {@link WatchMark} true. An archive that was copied to other storage brings along the mark of the original, where
+ * a notice would now stop nothing. So the member takes no part until that has been taken back: by itself if it reaches the original, and
+ * otherwise by the operator.
+ */
+final class MarkKeeper implements ArchiveMark {
+    /** Well short of the silence after which the member's own archive counts as away. */
+    private static final long ORIGINAL_PATIENCE_SECONDS = 5;
+
+    private final ClusterFolder cluster;
+    private final ClusterFile file;
+    private final ProcessSpec member;
+    private final WatchedArchive archive;
+    private final ArchiveOwner owner;
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private volatile @Nullable Finding last;
+    private @Nullable WatchMark written;
+    private @Nullable CompletableFuture<Finding> takingBack;
+
+    MarkKeeper(ClusterFolder cluster, ProcessSpec member, WatchedArchive archive) {
+        this.cluster = cluster;
+        this.member = member;
+        this.archive = archive;
+        file = cluster.file();
+        owner = new ArchiveOwner(cluster, archive.disk);
+    }
+
+    @Override
+    public Finding keep(Whereabouts whereabouts, Sites sites, BooleanSupplier isThere) {
+        Finding before = last;
+        // A call that hangs must not hold up every later look.
+        if (before != null && lock.hasQueuedThreads()) {
+            return before;
+        }
+        lock.lock();
+        try {
+            Finding found = isThere.getAsBoolean() && owner.objection().isEmpty()
+                    ? review(whereabouts, sites)
+                    : Objects.requireNonNullElse(last, Finding.NOTHING);
+            last = found;
+            return found;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private Finding review(Whereabouts whereabouts, Sites sites) {
+        // A bucket cannot turn into another, as a mount point can.
+        if (!archive.disk.canChangeFiles() && draft(whereabouts, sites).equals(written)) {
+            return Finding.NOTHING;
+        }
+        List<WatchMark> own = archive.marks(file.id(), Watcher.of(file)).stream()
+                .filter(mark ->
+                        mark.member().equals(member.name()) && mark.address().equals(member.address()))
+                .toList();
+        for (WatchMark mark : own) {
+            Finding found = archive.spot().continues(mark.spot()) ? Finding.NOTHING : takeBackInTime(mark);
+            if (!found.equals(Finding.NOTHING)) {
+                return found;
+            }
+        }
+        try {
+            owner.claim();
+            WatchMark mark = draft(whereabouts, sites);
+            if (!own.contains(mark)) {
+                archive.add(file, mark);
+            }
+            own.stream()
+                    .filter(older -> !older.spot().equals(mark.spot()))
+                    .forEach(older -> archive.remove(file, older));
+            written = mark;
+        } catch (UncheckedIOException _) {
+            // A member with no mark has promised nothing. The next look tries again.
+        }
+        return Finding.NOTHING;
+    }
+
+    private WatchMark draft(Whereabouts whereabouts, Sites sites) {
+        boolean isPromoted = file.site() > 0 && sites.live() == file.site() && sites.stage() != Sites.Stage.FOLLOWING;
+        return new WatchMark(
+                member.name(),
+                member.partition(),
+                member.address(),
+                cluster.path().toAbsolutePath().toString(),
+                archive.spot(),
+                isPromoted ? sites.sinceMicros() : 0,
+                cluster.members(Role.FUNDS).stream()
+                        .filter(peer -> peer.partition() == member.partition())
+                        .map(peer -> new WatchMark.Move(peer.name(), whereabouts.incarnation(peer.name())))
+                        .toList());
+    }
+
+    /** The original's storage may hang. */
+    private Finding takeBackInTime(WatchMark mark) {
+        if (takingBack != null && !takingBack.isDone()) {
+            return stillPromised(mark);
+        }
+        takingBack = CompletableFuture.supplyAsync(
+                () -> takeBack(mark), Thread.ofPlatform().name("former-archive").daemon()::start);
+        return takingBack
+                .exceptionally(_ -> stillPromised(mark))
+                .completeOnTimeout(stillPromised(mark), ORIGINAL_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** A restored venue posts its notice before it reads the marks, so one of the two sees what the other did. */
+    private Finding takeBack(WatchMark mark) {
+        WatchedArchive original = WatchedArchive.in(Path.of(mark.spot().realPath()));
+        ArchiveSpot found = original.spot();
+        if (!found.birth().equals(mark.spot().birth())
+                || !found.address().equals(mark.spot().address())) {
+            return stillPromised(mark);
+        }
+        original.marks(file.id(), Watcher.of(file)).stream()
+                .filter(left -> left.member().equals(member.name()))
+                .forEach(left -> original.remove(file, left));
+        return new Finding(new EndNotices(original.disk).afreshAfter(file.history()), "");
+    }
+
+    private static Finding stillPromised(WatchMark mark) {
+        return new Finding(
+                OptionalLong.empty(),
+                "its archive was " + mark.spot().describe()
+                        + ", and a venue that is restored from there would open beside this one."
+                        + " Unless that storage is gone for good, delete " + WatchedArchive.FOLDER
+                        + "/ in it, and see that it has no "
+                        + EndNotices.FOLDER + "/. Then delete " + WatchedArchive.FOLDER + "/ in the present archive");
+    }
+}

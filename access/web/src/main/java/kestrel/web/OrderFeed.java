@@ -60,10 +60,15 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
                 if (room > 0) {
                     for (Page.Found entry : answer.getValue().entries()) {
                         room -= entry.payload().size();
-                        pieces.add(new Piece(
-                                shard,
-                                entry.stamp(),
-                                reader.of(entry.stamp(), entry.read(), (account, _) -> accounts.contains(account))));
+                        List<OrderEvent> events =
+                                reader.of(entry.stamp(), entry.read(), (account, _) -> accounts.contains(account));
+                        // The trades in a later piece of an uncross have the time of its start.
+                        List<OrderEvent> wanted = events.stream()
+                                .filter(event -> event.timeMicros >= Stamp.micros(from.sinceStamp()))
+                                .toList();
+                        if (events.isEmpty() || !wanted.isEmpty()) {
+                            pieces.add(new Piece(shard, entry.stamp(), wanted));
+                        }
                     }
                     positions.set(shard, answer.getValue().reached());
                     if (answer.getValue().next() == Page.END) {

@@ -26,12 +26,14 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.FillsMark;
+import kestrel.protocol.operate.SetPairState;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -176,6 +178,43 @@ class OrderFeedTest {
                         "done 0.98",
                         "resting 1.05",
                         "done 0");
+    }
+
+    @Test
+    void sinceTakesAllOfALongUncrossOrNone() throws InterruptedException {
+        int pair = venue.newPair().id();
+        long buyer = venue.newAccount();
+        long seller = venue.newAccount();
+        int trades = 2000;
+        BlockingClient client = venue.operator();
+        client.operate(new SetPairState(pair, PairState.AUCTION));
+        for (long id = 1; id <= trades; id++) {
+            client.send(new Request().limit(buyer, id, pair, Side.BUY, TimeInForce.GTC, 100, 1), 0);
+            if (id % 50 == 0) {
+                client.drain();
+            }
+        }
+        client.send(new Request().limit(seller, 1, pair, Side.SELL, TimeInForce.GTC, 100, trades), 0);
+        client.drain();
+        client.operate(new SetPairState(pair, PairState.OPEN));
+        // Its answer comes after the whole uncross.
+        client.send(new Request().cancel(seller, 2, pair, 1), 0);
+        client.drain();
+
+        try (WebClient own = venue.web(0, venue.issue(Key.Access.READ, seller))) {
+            List<Long> times = fillTimes(own, "");
+            assertThat(times).hasSize(trades).containsOnly(times.getFirst());
+            assertThat(fillTimes(own, "?since=" + times.getFirst())).hasSize(trades);
+            assertThat(feed(own, "?since=" + (times.getFirst() + 1)))
+                    .allMatch(event -> event.path("client_order_id").asLong(0) == 2);
+        }
+    }
+
+    private List<Long> fillTimes(WebClient web, String start) {
+        return feed(web, start).stream()
+                .filter(event -> event.has("trade_seq"))
+                .map(event -> event.required("time_us").asLong())
+                .toList();
     }
 
     @Test

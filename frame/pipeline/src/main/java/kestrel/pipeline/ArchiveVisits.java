@@ -45,12 +45,16 @@ public final class ArchiveVisits {
     ArchiveVisits(Folder data, Folder log, String process, long startMicros) {
         this.startMicros = startMicros;
         this.log = log;
-        visits = new Folder(log.disk(), FOLDER + "/" + process, log.clusterId());
+        visits = folderOf(process, log);
         home = new Mark(data.in(Store.marksPath("archive")), MARK);
         mountSeen = new Mark(data.in(Store.marksPath("storage")), MARK);
     }
 
-    /** For a tool, whose host may lack the process's data folder. */
+    static Folder folderOf(String process, Folder archive) {
+        return new Folder(archive.disk(), FOLDER + "/" + process, archive.clusterId());
+    }
+
+    /** On a host that lacks the process's data folder, an older copy passes too. Only an {@link ArchiveSign} tells there. */
     public static boolean isUsedBy(String process, Folder data, Folder log) {
         ArchiveVisits seen = new ArchiveVisits(data, log, process, 0);
         long known = seen.home.get().orElse(0);
@@ -93,6 +97,22 @@ public final class ArchiveVisits {
     /** For what has been stored or read, before the log is trimmed by it. Returns false if the archive is not there. */
     public synchronized boolean onUse() {
         return count(true);
+    }
+
+    /** It does not block. */
+    boolean isBucket() {
+        return !log.disk().canChangeFiles();
+    }
+
+    /** Leaves an {@link ArchiveSign} and returns its number, or zero if the archive is not there. It claims nothing. */
+    synchronized long sign(long nowMicros) {
+        if (!isThere()) {
+            return 0;
+        }
+        List<Long> earlier = visits.numbers(ArchiveSign.SUFFIX);
+        long number = Math.max(nowMicros, earlier.isEmpty() ? 1 : earlier.getLast() + 1);
+        new Mark(visits, ArchiveSign.SUFFIX).set(number);
+        return number;
     }
 
     private static void attempt(BooleanSupplier visit) {

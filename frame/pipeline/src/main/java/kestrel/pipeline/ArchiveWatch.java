@@ -46,7 +46,7 @@ public final class ArchiveWatch {
 
     private final Platform platform;
     private final List<Watched> workers = new ArrayList<>();
-    private final List<Consumer<String>> auditors = new ArrayList<>();
+    private final List<Runnable> auditors = new ArrayList<>();
     private boolean hung;
 
     ArchiveWatch(Platform platform) {
@@ -64,10 +64,11 @@ public final class ArchiveWatch {
     }
 
     /** For the verdict of a check of the archive. If that hangs first, the auditor is told so instead. */
-    Consumer<String> unlessHung(Consumer<String> auditor) {
-        auditors.add(auditor);
+    <T> Consumer<T> unlessHung(T ifHung, Consumer<T> auditor) {
+        Runnable giveUp = () -> auditor.accept(ifHung);
+        auditors.add(giveUp);
         return verdict -> {
-            if (auditors.remove(auditor)) {
+            if (auditors.remove(giveUp)) {
                 auditor.accept(verdict);
             }
         };
@@ -87,7 +88,7 @@ public final class ArchiveWatch {
                             : "the archive answers again");
         }
         while (hung && !auditors.isEmpty()) {
-            auditors.removeFirst().accept(Damage.UNREACHABLE);
+            auditors.removeFirst().run();
         }
     }
 }

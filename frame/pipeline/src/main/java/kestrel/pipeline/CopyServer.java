@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import kestrel.pipeline.health.Damage;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +48,7 @@ final class CopyServer {
         mesh.onCall(MessageType.READ_SNAPSHOT, server::readSnapshot);
         mesh.onCall(MessageType.READ_ARCHIVED, server::readArchived);
         mesh.onCall(MessageType.VERIFY, server::verify);
+        mesh.onCall(MessageType.SIGN_ARCHIVE, (_, answer) -> server.signArchive(sign -> answer.accept(sign.write())));
     }
 
     private void readBlock(Decoder question, Consumer<Encoder> answer) {
@@ -203,6 +205,16 @@ final class CopyServer {
         unusedAnswers.push(out.clear());
     }
 
+    private void signArchive(Consumer<ArchiveSign> answer) {
+        if (host.archiveVisits.isBucket()) {
+            answer.accept(new ArchiveSign(true, 0));
+            return;
+        }
+        long nowMicros = host.platform().wallMicros();
+        Consumer<Long> tell = host.archiveWatch.unlessHung(0L, number -> answer.accept(new ArchiveSign(false, number)));
+        host.tryArchive(() -> host.archiveVisits.sign(nowMicros), number -> tell.accept(number.orElse(0L)));
+    }
+
     /** Checks every file of a service now, and answers with what is wrong with its own files, and with its archive. */
     private void verify(Decoder question, Consumer<Encoder> answer) {
         String service = question.text();
@@ -213,6 +225,6 @@ final class CopyServer {
         }
         Store<?> store = source.store();
         store.verify(damage -> store.verifyArchive(host.archiveWatch.unlessHung(
-                gap -> answer.accept(new Encoder().text(damage).text(gap)))));
+                Damage.UNREACHABLE, gap -> answer.accept(new Encoder().text(damage).text(gap)))));
     }
 }

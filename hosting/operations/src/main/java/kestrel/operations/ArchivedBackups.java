@@ -55,7 +55,10 @@ public final class ArchivedBackups {
         List<String> twins = site.survey().wiring().venue().placement().settlement().stream()
                 .filter(twin -> place.bucket().isPresent() || place.isUsedBy(twin))
                 .toList();
-        if (twins.isEmpty()) {
+        // One at a time, since a twin's own archive may hang.
+        if (place.bucket().isEmpty()
+                && twins.stream()
+                        .noneMatch(twin -> new ArchiveUsers(site.remote, site.folder, List.of(twin)).usesThisHosts(twin))) {
             throw new CommandException(site.folder.archiveDir() + " is not where a settlement twin archives;"
                     + " mount that storage, run this on a twin's host, or take a backup that stands alone with --to");
         }

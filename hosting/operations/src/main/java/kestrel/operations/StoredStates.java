@@ -26,7 +26,15 @@ public final class StoredStates {
         AuditReport all = report;
         try (RemoteCluster remote = new RemoteCluster(folder.spec())) {
             all = all.withViolations(damaged(folder));
-            for (String process : withOtherArchives(remote.survey(), new ArchivePlace(folder))) {
+            Survey survey = remote.survey();
+            ArchiveUsers users = new ArchiveUsers(
+                    remote, folder, survey.holders().keySet().stream().flatMap(service -> survey.copies(service).stream()).map(Survey.Copy::process).distinct().toList());
+            if (!users.leftBehind().isEmpty()) {
+                all = all.withUnchecked("the bucket, since a folder is still the archive of "
+                        + String.join(", ", users.leftBehind())
+                        + "; copy credentials/archive.toml to every host, and restart those");
+            }
+            for (String process : withOtherArchives(survey, users)) {
                 AuditReport before = all;
                 all = remote.call(
                                 process,
@@ -55,12 +63,12 @@ public final class StoredStates {
     }
 
     /** One twin's process for each host. */
-    private static Collection<String> withOtherArchives(Survey survey, ArchivePlace here) {
+    private static Collection<String> withOtherArchives(Survey survey, ArchiveUsers users) {
         Map<String, String> byHost = new TreeMap<>();
         survey.wiring().venue().placement().twins().stream()
                 .flatMap(List::stream)
                 .distinct()
-                .filter(twin -> !here.isUsedBy(twin))
+                .filter(twin -> !users.usesThisHosts(twin))
                 .forEach(twin -> byHost.put(
                         survey.wiring().spec().process(twin).address().host(), twin));
         return byHost.values();

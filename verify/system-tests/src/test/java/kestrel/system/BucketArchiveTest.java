@@ -281,6 +281,16 @@ class BucketArchiveTest {
     }
 
     @Test
+    void anAuditNamesTheProcessesThatHaveMissedAMove() throws IOException {
+        try (TestCluster cluster = new TestCluster(scratch.resolve("missed"))) {
+            cluster.upAndFund();
+            useBucket(cluster, Seaweed.BUCKET, Seaweed.SECRET_KEY, "missed").output();
+
+            assertThat(cluster.run("audit").err()).contains("a folder is still the archive of funds-0");
+        }
+    }
+
+    @Test
     void aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder() throws IOException {
         Path backup = scratch.resolve("before-backup");
         String trades;

@@ -132,6 +132,25 @@ class ScheduledBackupTest {
         }
     }
 
+    @Test
+    void aCopyOfTheArchiveStandsForItNeitherInAnAuditNorInABackup() throws IOException {
+        try (TestCluster old = start("--set=backup_interval_ms=0")) {
+            old.succeed("backup");
+            old.succeed("down");
+            Path desk = files.resolve("desk");
+            try (Stream<Path> tree = Files.walk(old.folder.path())) {
+                for (Path file : tree.toList()) {
+                    Files.copy(file, desk.resolve(old.folder.path().relativize(file)));
+                }
+            }
+            old.succeed("up");
+            Files.writeString(backups().getLast().resolve("manifest"), "bad");
+
+            assertThat(Invocation.in(desk, "audit").out()).contains("violation: on the host of", "cannot be restored");
+            assertThat(Invocation.in(desk, "backup").err()).contains("is not where a settlement twin archives");
+        }
+    }
+
     /** With several segments of the ledger left to the archive. */
     private TestCluster start(String... options) {
         Stream<String> small = Stream.of(

@@ -150,5 +150,7 @@ public enum MessageType {
     /** Tells a funds member of backups in its site's archives. The answer says whether it has them on its disk. */
     PIN_BACKUPS,
     /** Asks a process to read the backups and checkpoints in its archive. */
-    VERIFY_STORED_STATES
+    VERIFY_STORED_STATES,
+    /** Has a process leave a sign in the archive that it uses. The answer is an {@code ArchiveSign}. */
+    SIGN_ARCHIVE
 }

@@ -1,0 +1,43 @@
+package kestrel.operations;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.audit.RemoteCluster;
+import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.ClusterFolder;
+import kestrel.protocol.Encoder;
+import kestrel.log.Folder;
+import kestrel.pipeline.ArchiveSign;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.runtime.FolderDisk;
+
+/** Which archives some processes use, by their own word. The files on a command's host may be only a copy. */
+final class ArchiveUsers {
+    private final ClusterFolder here;
+    private final boolean hasBucket;
+    private final Map<String, ArchiveSign> signs = new TreeMap<>();
+
+    ArchiveUsers(RemoteCluster remote, ClusterFolder here, Collection<String> processes) {
+        this.here = here;
+        hasBucket = new ArchivePlace(here).bucket().isPresent();
+        processes.forEach(process -> remote.call(process, MessageType.SIGN_ARCHIVE, new Encoder(), ArchiveSign::read)
+                .ifPresent(sign -> signs.put(process, sign)));
+    }
+
+    boolean usesThisHosts(String process) {
+        ArchiveSign sign = signs.get(process);
+        Folder archive = new Folder(FolderDisk.readOnly(here.archiveDir()), "", here.file().id());
+        return sign != null && (hasBucket ? sign.usesBucket() : sign.isIn(archive, process));
+    }
+
+    /** Those that use a folder, although this host or another has a bucket. */
+    List<String> leftBehind() {
+        boolean hasMoved = hasBucket || signs.values().stream().anyMatch(ArchiveSign::usesBucket);
+        return signs.entrySet().stream()
+                .filter(user -> hasMoved && !user.getValue().usesBucket())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}

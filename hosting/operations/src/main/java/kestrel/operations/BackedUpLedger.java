@@ -68,13 +68,20 @@ record BackedUpLedger(Path backup, Folder root) {
         copyBefore(new Segments(root.in(Store.logPath(ServiceNames.SETTLEMENT))), end, to);
     }
 
-    void requireIntact() {
+    List<Manifest.LedgerFile> earlierFiles() {
         Segments earlier = earlier();
-        for (long start : earlier.starts()) {
-            Cursor first = earlier.startCursor(start);
-            long end = earlier.fileEnd(start);
-            if (first == null || earlier.scan(first, end, new Block(READ_BYTES)).position() < end) {
-                throw new CommandException("the backup's " + earlier.path(start) + " is damaged");
+        return earlier.starts().stream()
+                .map(start -> new Manifest.LedgerFile(start, earlier.fileEnd(start)))
+                .toList();
+    }
+
+    /** No chain leads over a gap, so only the manifest can tell what there should be. */
+    void requireIntact(Manifest manifest) {
+        Segments earlier = earlier();
+        for (Manifest.LedgerFile file : manifest.earlierLedger()) {
+            Cursor first = earlier.startCursor(file.start());
+            if (first == null || earlier.scan(first, file.end(), new Block(READ_BYTES)).position() < file.end()) {
+                throw new CommandException("the backup's " + earlier.path(file.start()) + " is damaged or missing");
             }
         }
     }

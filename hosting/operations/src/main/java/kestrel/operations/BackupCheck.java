@@ -54,7 +54,7 @@ final class BackupCheck {
             requireIntact(root, part);
             progress.update(manifest.parts().indexOf(part));
         }
-        new BackedUpLedger(saved, root).requireIntact();
+        new BackedUpLedger(saved, root).requireIntact(manifest);
         new BackupSettings(saved, root).requireIntact();
         requireFit(root, manifest);
     }

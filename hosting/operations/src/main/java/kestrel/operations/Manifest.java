@@ -24,13 +24,20 @@ import kestrel.protocol.operate.NoteBackup;
  * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
  * @param parts the funds partitions in order, then the services of the placement
  * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
+ * @param earlierLedger its files from before the ledger's last gap
  */
-public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive) {
+public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive, List<LedgerFile> earlierLedger) {
     static final String FILE = "manifest";
     private static final int VERSION = 3;
 
     /** One service: a stretch of its log and, unless it starts from nothing, a snapshot. */
     record Part(String service, boolean hasSnapshot, Cursor start, Cursor end) {}
+
+    record LedgerFile(long start, long end) {}
+
+    Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive) {
+        this(stamp, wholeStamp, parts, isInArchive, List.of());
+    }
 
     /** All that was acknowledged up to this is in the backup. */
     public Instant time() {
@@ -91,7 +98,9 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
                 stamp,
                 version == 1 ? stamp : in.i64(),
                 in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))),
-                version >= 3 && in.flag());
+                version >= 3 && in.flag(),
+                // Earlier releases neither write nor read the rest.
+                in.hasRemaining() ? in.list(file -> new LedgerFile(file.varint(), file.varint())) : List.of());
     }
 
     void write(Folder root) {
@@ -106,6 +115,7 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
                             part.start().write(out.text(part.service()).flag(part.hasSnapshot()));
                             part.end().write(out);
                         })
-                        .flag(isInArchive));
+                        .flag(isInArchive)
+.list(earlierLedger, (file, out) -> out.varint(file.start()).varint(file.end())));
     }
 }

@@ -117,6 +117,12 @@ class WholeCopiesTest {
             for (Path kept : List.of(old.get(1), old.get(3))) {
                 assertThat(restored.resolve(kept.getFileName())).hasSameBinaryContentAs(kept);
             }
+
+            ClusterFolder.deleteTree(dir.resolve("backup/ledger"));
+            Invocation cutShort = Invocation.of(
+                    "restore", "--drill", "--from=" + dir.resolve("backup"), "--dir=" + dir.resolve("short"));
+            assertThat(cutShort.err()).contains(old.get(1).getFileName() + " is damaged or missing");
+            assertThat(cutShort.code()).isOne();
         }
     }
 

@@ -16,5 +16,4 @@ An earlier release's archive has no landmarks, so it passes, and is watched from
 
 **Cost.** A small file is rewritten every 6 hours for each log, and each expiry syncs a folder.
 
-**Left.** A second model tester found that the alarm ends once every copy has been replaced, or after a restore, since landmarks are not handed on. The case is `lost-oldest-files-are-forgotten-by-a-move-or-a-restore.py`.
-A new copy should take its peers' landmarks, with the time from which they answer, and a backup should carry them. That has not been tried.
+**Later.** [The landmarks had to be handed on](loss-of-archived-files-was-forgotten.md).

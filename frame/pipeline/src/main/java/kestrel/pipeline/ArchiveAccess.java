@@ -2,16 +2,27 @@ package kestrel.pipeline;
 
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.log.Segments;
+import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** An archive as consumers, other copies and the log's repair use it. The work is done on the archive's worker. */
 record ArchiveAccess(
         Host host, Archive archive, ArchiveGuard guard, ArchiveScrubber scrubber, ArchiveKind kind, Block scratch) {
+    record Lack(Remains remains, @Nullable OwedGap owed) {
+        void write(Encoder out) {
+            remains.write(out);
+            if (owed != null) {
+                owed.write(out);
+            }
+        }
+    }
+
     /** Stores what can be read of a log's segments before a position. Says whether all that is now in the archive. */
     void rescue(Log log, long archived, long end, Consumer<Boolean> done) {
         Segments own = log.segments();
@@ -56,17 +67,18 @@ record ArchiveAccess(
     }
 
     /** What this copy has beyond a cursor, if its archive is there and surely lacks the entries at that; otherwise null. */
-    void lookPast(Cursor cursor, Log log, Consumer<@Nullable Remains> done) {
-        host.<Remains>tryArchive(
+    void lookPast(Cursor cursor, Log log, Consumer<@Nullable Lack> done) {
+        Function<Remains, @Nullable OwedGap> owed = scrubber.owedGapAt(cursor, log);
+        host.<Lack>tryArchive(
                 () -> {
                     Segments files = archive.relisted();
                     Remains remains = Remains.after(cursor.position(), files, log.segments());
                     boolean lacks = !files.readAfter(cursor, Long.MAX_VALUE, ArchiveCopier.PIECE_BYTES, scratch)
                             && (kind != ArchiveKind.LEDGER || archive.exists())
                             && guard.mayWrite(0);
-                    return lacks ? remains : null;
+                    return lacks && remains != null ? new Lack(remains, owed.apply(remains)) : null;
                 },
-                remains -> done.accept(remains.orElse(null)));
+                lack -> done.accept(lack.orElse(null)));
     }
 
     void isThere(Consumer<Boolean> done) {

@@ -1,14 +1,8 @@
 package kestrel.pipeline;
 
-import static java.util.Comparator.comparingLong;
-
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-import java.util.stream.Stream;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -26,18 +20,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveLandmarks {
     private static final String FILE = "landmarks" + ArchiveVisits.MARK;
+    private static final String SINCE = ".recording";
 
     private final Archive archive;
     private final Folder marks;
     private final Mark since;
     private volatile long sinceMicros;
+    /** As of the last look at the marks, without what has been dropped. */
+    private volatile List<Landmark> known = List.of();
+
     private boolean isForgotten;
 
     ArchiveLandmarks(Archive archive, Folder marks, long nowMicros) {
         this.archive = archive;
         this.marks = marks;
-        since = new Mark(marks, ".recording");
+        since = new Mark(marks, SINCE);
         sinceMicros = nowMicros;
+    }
+
+    static void save(Folder marks, Inventory inventory) {
+        RecordFile.replace(marks, FILE, new Encoder().list(inventory.landmarks(), Landmark::write));
+        new Mark(marks, SINCE).set(inventory.sinceMicros());
     }
 
     synchronized void open() {
@@ -45,6 +48,7 @@ final class ArchiveLandmarks {
             since.set(sinceMicros);
         }
         sinceMicros = since.get().orElse(sinceMicros);
+        known = read().landmarks();
     }
 
     /** For a copy that keeps no record, or is being deleted. */
@@ -59,51 +63,58 @@ final class ArchiveLandmarks {
         return sinceMicros;
     }
 
-    /** Moves a start back to the oldest file that was there, and has not been let go on purpose. */
-    Start expected(ArchivePolicy policy, Start found) {
-        Cursor seen = found.isFinal() ? null : oldestWanted(policy);
-        return seen != null && seen.position() < found.cursor().position() ? new Start(seen, false) : found;
+    /** It does not block, and may be an hour old. */
+    Inventory lastKnown() {
+        return new Inventory(sinceMicros, known);
     }
 
-    private @Nullable Cursor oldestWanted(ArchivePolicy policy) {
-        // A bucket's lifecycle rule leaves no mark, so age alone excuses a file there.
-        Cursor seen = read().stream()
-                .filter(landmark -> archive.changesFiles() || landmark.micros() >= policy.expiredMicros())
-                .map(Landmark::start)
-                .findFirst()
-                .orElse(null);
-        Cursor dropped = archive.droppedBefore();
-        return seen == null || seen.position() >= dropped.position() ? seen : dropped;
+    /** Without what has been let go on purpose. */
+    Inventory wanted(ArchivePolicy policy) {
+        Inventory all = read();
+        return (archive.changesFiles() ? all : all.unexpired(policy.expiredMicros())).from(archive.droppedBefore());
+    }
+
+    /** Moves a start back to the oldest file that was there, and is still wanted. */
+    Start expected(ArchivePolicy policy, Start found) {
+        List<Landmark> seen = found.isFinal() ? List.of() : wanted(policy).landmarks();
+        return !seen.isEmpty() && seen.getFirst().position() < found.cursor().position()
+                ? new Start(seen.getFirst().start(), false)
+                : found;
     }
 
     /** Remembers the files that are there now. */
     void survey(ArchivePolicy policy) {
+        if (policy.expires()) {
+            List<Landmark> before = read().landmarks();
+            var _ = adopt(
+                    policy,
+                    new Inventory(
+                            sinceMicros,
+                            findBeyond(before.isEmpty() ? 0 : before.getLast().span())));
+        }
+    }
+
+    /** Returns whether the copy now answers for more. */
+    boolean adopt(ArchivePolicy policy, Inventory more) {
         if (!policy.expires()) {
-            return;
+            return false;
         }
-        List<Landmark> before = read();
-        Map<Long, Landmark> bySpan = new TreeMap<>();
-        Stream.concat(
-                        before.stream(),
-                        findBeyond(before.isEmpty() ? 0 : before.getLast().span()).stream())
-                .forEach(landmark -> bySpan.merge(
-                        landmark.span(), landmark, BinaryOperator.minBy(comparingLong(Landmark::position))));
-        List<Landmark> kept = new ArrayList<>(bySpan.values());
-        while (kept.size() > 1 && kept.get(1).micros() < policy.expiredMicros()) {
-            kept.removeFirst();
-        }
-        if (!kept.equals(before)) {
-            Encoder out =
-                    new Encoder().list(kept, (landmark, to) -> landmark.start().write(to.varint(landmark.micros())));
-            write(() -> RecordFile.replace(marks, FILE, out));
-        }
+        Inventory before = read();
+        Inventory kept = before.with(more).pruned(policy.expiredMicros());
+        boolean hasGrown = !kept.equals(before)
+                && write(() -> {
+                    save(marks, kept);
+                    sinceMicros = kept.sinceMicros();
+                });
+        known = kept.from(archive.droppedBefore()).landmarks();
+        return hasGrown;
     }
 
     /** For an archive that has no hole from a file on. The copy then answers for what it was given, as for what it recorded. */
     void onWholeFrom(ArchivePolicy policy, Cursor first) {
         Landmark landmark = policy.expires() ? Landmark.at(archive.segments(), first.position()) : null;
         if (landmark != null && landmark.micros() + 1 < sinceMicros) {
-            write(() -> {
+            var _ = write(() -> {
                 since.set(landmark.micros() + 1);
                 sinceMicros = landmark.micros() + 1;
             });
@@ -139,23 +150,20 @@ final class ArchiveLandmarks {
         return found;
     }
 
-    private List<Landmark> read() {
+    private Inventory read() {
         Decoder saved = RecordFile.read(marks, FILE);
-        return saved == null
-                ? List.of()
-                : saved.list(in -> {
-                    long micros = in.varint();
-                    return new Landmark(Cursor.read(in), micros);
-                });
+        return new Inventory(sinceMicros, saved == null ? List.of() : saved.list(Landmark::read));
     }
 
-    private synchronized void write(Runnable change) {
+    private synchronized boolean write(Runnable change) {
         try {
             if (!isForgotten) {
                 change.run();
             }
+            return !isForgotten;
         } catch (UncheckedIOException _) {
             // Archiving is the way out of a full disk, and must not wait for this. The next check tries again.
+            return false;
         }
     }
 }

@@ -31,8 +31,8 @@ final class ArchiveMender {
 
         record Failed() implements Outcome {}
 
-        /** No copy has anything more of the gap than this one, and one of them has what follows {@code next}. */
-        record Lost(Cursor next, Set<String> witnesses) implements Outcome {}
+        /** No copy has anything more of the gap than this one, and one of them has what follows {@code next}. The inventories are of those that answer for it. */
+        record Lost(Cursor next, Set<String> witnesses, List<Inventory> inventories) implements Outcome {}
     }
 
     private final Host host;
@@ -55,7 +55,7 @@ final class ArchiveMender {
     }
 
     /**
-     * Finds the earliest place from which this copy or another has the log. That is final once one other has said so, and none
+     * Finds the earliest place from which this copy or another has the log, or should. That is final once one other has said so, and none
      * that can be reached has yet to.
      */
     void findStart(Cursor origin, Cursor own, Consumer<Start> done) {
@@ -90,7 +90,12 @@ final class ArchiveMender {
     }
 
     private static Cursor startIn(Decoder answer, Cursor origin) {
-        return answer.u8() == CopyServer.BLOCK ? origin : Remains.read(answer).next();
+        if (answer.u8() == CopyServer.BLOCK) {
+            return origin;
+        }
+        Cursor next = Remains.read(answer).next();
+        OwedGap owed = OwedGap.readIfAny(answer);
+        return owed == null ? next : owed.first();
     }
 
     private void ask(String peer, Cursor from, long end, Consumer<@Nullable Decoder> answer) {
@@ -104,6 +109,7 @@ final class ArchiveMender {
         private final Set<String> witnesses;
         private final Consumer<Outcome> done;
         private final ArrayDeque<String> unasked = new ArrayDeque<>();
+        private final List<Inventory> inventories = new ArrayList<>();
         /** How far the patch reaches. */
         private Cursor at;
 
@@ -152,6 +158,10 @@ final class ArchiveMender {
                 if (theirs.fileEnd() <= Math.max(at.position(), gap.fileEnd())) {
                     witnesses.add(peer);
                     next = earlier(theirs.next());
+                    OwedGap owed = OwedGap.readIfAny(answer);
+                    if (owed != null && owed.first().position() < gap.end()) {
+                        inventories.add(owed.inventory());
+                    }
                 } else {
                     witnesses.remove(peer);
                 }
@@ -211,7 +221,7 @@ final class ArchiveMender {
                 long position = at.position();
                 onWorker(
                         () -> guard.mayWrite(0) ? Remains.after(position, archive.segments(), own) : null,
-                        remains -> done.accept(new Outcome.Lost(earlier(remains.next()), witnesses)));
+                        remains -> done.accept(new Outcome.Lost(earlier(remains.next()), witnesses, inventories)));
             }
         }
 

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.log.Archive;
@@ -352,7 +353,7 @@ final class ArchiveScrubber {
             } else {
                 verified = Math.min(verified, from.position());
                 noteGap(gap);
-                mender.mend(gap, Set.of(), outcome -> {
+                mend(policy, gap, Set.of(), outcome -> {
                     if (outcome instanceof Outcome.Lost lost) {
                         losses.put(from.position(), new Loss(from, lost, gap.isOwed()));
                         gapNoted |= gap.isOwed();
@@ -361,6 +362,39 @@ final class ArchiveScrubber {
                 });
             }
         });
+    }
+
+    /** What a witness answers for, this copy does too, or the loss would be forgotten once the witness has moved. */
+    private void mend(ArchivePolicy policy, Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
+        mender.mend(gap, witnesses, outcome -> {
+            if (outcome instanceof Outcome.Lost lost && !lost.inventories().isEmpty()) {
+                Inventory theirs =
+                        lost.inventories().stream().reduce(Inventory::with).orElseThrow();
+                // A gap that was mended is judged afresh.
+                onWorker(
+                        () -> landmarks.adopt(policy, theirs),
+                        hasGrown -> done.accept(hasGrown && !gap.isOwed() ? new Outcome.Mended() : lost));
+            } else {
+                done.accept(outcome);
+            }
+        });
+    }
+
+    /** The blocking work of finding what this copy answers for, of what it lacks between a cursor and its remains. */
+    Function<Remains, @Nullable OwedGap> owedGapAt(Cursor lacking, Log log) {
+        ArchivePolicy policy = policies.get();
+        Cursor origin = store.origin();
+        if (policy == null || origin == null || !policy.expires() || policy.heldFrom() == Long.MAX_VALUE) {
+            return _ -> null;
+        }
+        return remains -> {
+            Cursor expected = expectedStart(policy, policy, origin, log).cursor();
+            Cursor first = expected.position() > lacking.position() ? expected : lacking;
+            long end = remains.next().position();
+            return first.position() < end && reader.check(policy, first, end).isOwed()
+                    ? new OwedGap(first, landmarks.wanted(policy))
+                    : null;
+        };
     }
 
     private void rememberFiles(ArchivePolicy policy) {
@@ -403,7 +437,7 @@ final class ArchiveScrubber {
         busy = true;
         onWorker(() -> check(policy, loss.first(), end, 0), gap -> {
             if (gap.first().equals(loss.first())) {
-                mender.mend(gap, loss.lost().witnesses(), outcome -> onRetried(loss, gap, outcome));
+                mend(policy, gap, loss.lost().witnesses(), outcome -> onRetried(loss, gap, outcome));
             } else {
                 onRetried(loss, gap, new Outcome.Mended());
             }

@@ -1,8 +1,8 @@
 package kestrel.pipeline;
 
+import kestrel.log.Folder;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.log.Folder;
 
 /**
  * What a process has just left in its archive, at a tool's wish. No copy of the archive has it, however recent.

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import kestrel.pipeline.health.Damage;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import kestrel.log.Archive;
 import kestrel.log.Block;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Mark;
@@ -110,6 +111,12 @@ final class Archiver {
         long waitingFrom = Math.max(unneededBefore(), log.start());
         int waiting = log.segments().starts().tailSet(waitingFrom, false).size();
         out.add(Vital.ARCHIVE_WAITING_SEGMENTS, store.service(), waiting);
+    }
+
+    /** A log that is kept for good needs no landmarks. */
+    Inventory inventory() {
+        Cursor origin = store.origin();
+        return forGood && origin != null ? new Inventory(0, List.of(new Landmark(origin, 0))) : landmarks.lastKnown();
     }
 
     boolean hasConsidered(String retiredTwin) {

@@ -1,6 +1,5 @@
 package kestrel.pipeline;
 
-import kestrel.pipeline.health.Damage;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import kestrel.log.Log;
 import kestrel.log.Proof;
 import kestrel.log.Segments;
 import kestrel.log.Snapshots;
+import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.stream.Source;
@@ -48,6 +48,7 @@ final class CopyServer {
         mesh.onCall(MessageType.READ_SNAPSHOT, server::readSnapshot);
         mesh.onCall(MessageType.READ_ARCHIVED, server::readArchived);
         mesh.onCall(MessageType.VERIFY, server::verify);
+        mesh.onCall(MessageType.ASK_INVENTORY, server::tellInventory);
         mesh.onCall(MessageType.SIGN_ARCHIVE, (_, answer) -> server.signArchive(sign -> answer.accept(sign.write())));
     }
 
@@ -124,9 +125,9 @@ final class CopyServer {
 
     private void tellIfLacking(Store<?> store, Cursor from, Encoder out, Consumer<Encoder> answer) {
         Log log = store.log();
-        Consumer<@Nullable Remains> tell = remains -> {
-            if (remains != null) {
-                remains.write(out.u8(LACKING));
+        Consumer<ArchiveAccess.@Nullable Lack> tell = lack -> {
+            if (lack != null) {
+                lack.write(out.u8(LACKING));
             }
             send(out, answer);
         };
@@ -135,6 +136,12 @@ final class CopyServer {
         } else {
             store.archiver.access.lookPast(from, log, tell);
         }
+    }
+
+    private void tellInventory(Decoder question, Consumer<Encoder> answer) {
+        Source source = host.source(question.text());
+        Archiver archiver = source == null ? null : source.store().archiver;
+        answer.accept(archiver == null ? new Encoder() : archiver.inventory().write(new Encoder()));
     }
 
     /** No cache takes these entries, so a small one is no reason for small blocks, each of which costs a round trip. */
@@ -225,6 +232,7 @@ final class CopyServer {
         }
         Store<?> store = source.store();
         store.verify(damage -> store.verifyArchive(host.archiveWatch.unlessHung(
-                Damage.UNREACHABLE, gap -> answer.accept(new Encoder().text(damage).text(gap)))));
+                Damage.UNREACHABLE,
+                gap -> answer.accept(new Encoder().text(damage).text(gap)))));
     }
 }

@@ -5,6 +5,8 @@ import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,20 @@ public record Landmark(Cursor start, long micros) {
     /** The time of a file's first entry, or {@link Long#MAX_VALUE} if that cannot be read. It blocks. */
     public static long microsAt(Segments files, Cursor start) {
         Block block = new Block(0);
-        return files.readAfter(start, Long.MAX_VALUE, PROBE_BYTES, block)
-                ? Stamp.micros(new Entry().read(block, start.position()).stamp())
-                : Long.MAX_VALUE;
+        return files.readAfter(start, Long.MAX_VALUE, PROBE_BYTES, block) ? microsAt(block, start) : Long.MAX_VALUE;
+    }
+
+    public static long microsAt(Block block, Cursor entry) {
+        return Stamp.micros(new Entry().read(block, entry.position()).stamp());
+    }
+
+    static Landmark read(Decoder in) {
+        long micros = in.varint();
+        return new Landmark(Cursor.read(in), micros);
+    }
+
+    void write(Encoder out) {
+        start.write(out.varint(micros));
     }
 
     long span() {

@@ -264,6 +264,36 @@ class FundsArchivingTest {
         awaitAll(Wholeness.WHOLE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "false, 0", "false, 1"})
+    void aLossIsStillKnownOnceEveryCopyHasBeenReplaced(boolean shared, int file) {
+        start(shared);
+        recordOnDay(1);
+        recordOnDay(2);
+        long lost = List.copyOf(files(ofA).starts()).get(file);
+        List.of(ofA, ofB).forEach(archive -> archive.delete(files(archive).path(lost)));
+
+        for (String name : NAMES) {
+            NAMES.forEach(any -> rig.world.host(any).kill());
+            SimDisk data = rig.world.host(name).disk();
+            data.files("marks/archive").forEach(data::delete);
+            data.files(Store.marksPath(Tape.FUNDS)).stream()
+                    .filter(mark -> !mark.endsWith(".start"))
+                    .forEach(data::delete);
+            if (!shared) {
+                rig.world.host(name).disk("archive").wipe();
+            }
+            start(shared);
+            rig.await(() -> members.stream().allMatch(member -> member.status().whole()));
+        }
+
+        assertThat(verify()).isEqualTo(Damage.gapAt(lost));
+        awaitAll(Wholeness.ARCHIVE_LOSS);
+        recordOnDay(33);
+        assertThat(verify()).isEmpty();
+        awaitAll(Wholeness.WHOLE);
+    }
+
     @Test
     void anArchiveWithNoLandmarksPassesAndIsWatchedFromThenOn() {
         start(true);

@@ -98,6 +98,13 @@ public final class InheritedFiles {
         return listed;
     }
 
+    /** In each old archive that counts for it. */
+    public List<Folder> folders(String folder) {
+        return disks(folder)
+                .map(archive -> new Folder(archive, folder, clusterId))
+                .toList();
+    }
+
     private Stream<Disk> disks(String folder) {
         return archives.stream()
                 .filter(archive -> !archive.leftOut.contains(folder))
@@ -191,7 +198,7 @@ public final class InheritedFiles {
         return sizes;
     }
 
-    long limit(String folder) {
+    public long limit(String folder) {
         return limits.getOrDefault(folder, 0L);
     }
 

@@ -7,10 +7,10 @@ import java.util.TreeMap;
 import kestrel.audit.RemoteCluster;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
-import kestrel.protocol.Encoder;
 import kestrel.log.Folder;
 import kestrel.pipeline.ArchiveSign;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.protocol.Encoder;
 import kestrel.runtime.FolderDisk;
 
 /** Which archives some processes use, by their own word. The files on a command's host may be only a copy. */
@@ -28,7 +28,8 @@ final class ArchiveUsers {
 
     boolean usesThisHosts(String process) {
         ArchiveSign sign = signs.get(process);
-        Folder archive = new Folder(FolderDisk.readOnly(here.archiveDir()), "", here.file().id());
+        Folder archive = new Folder(
+                FolderDisk.readOnly(here.archiveDir()), "", here.file().id());
         return sign != null && (hasBucket ? sign.usesBucket() : sign.isIn(archive, process));
     }
 

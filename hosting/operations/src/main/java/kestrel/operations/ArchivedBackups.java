@@ -58,7 +58,8 @@ public final class ArchivedBackups {
         // One at a time, since a twin's own archive may hang.
         if (place.bucket().isEmpty()
                 && twins.stream()
-                        .noneMatch(twin -> new ArchiveUsers(site.remote, site.folder, List.of(twin)).usesThisHosts(twin))) {
+                        .noneMatch(twin ->
+                                new ArchiveUsers(site.remote, site.folder, List.of(twin)).usesThisHosts(twin))) {
             throw new CommandException(site.folder.archiveDir() + " is not where a settlement twin archives;"
                     + " mount that storage, run this on a twin's host, or take a backup that stands alone with --to");
         }

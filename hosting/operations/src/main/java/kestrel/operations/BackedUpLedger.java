@@ -80,7 +80,8 @@ record BackedUpLedger(Path backup, Folder root) {
         Segments earlier = earlier();
         for (Manifest.LedgerFile file : manifest.earlierLedger()) {
             Cursor first = earlier.startCursor(file.start());
-            if (first == null || earlier.scan(first, file.end(), new Block(READ_BYTES)).position() < file.end()) {
+            if (first == null
+                    || earlier.scan(first, file.end(), new Block(READ_BYTES)).position() < file.end()) {
                 throw new CommandException("the backup's " + earlier.path(file.start()) + " is damaged or missing");
             }
         }

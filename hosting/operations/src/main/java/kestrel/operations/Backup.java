@@ -216,7 +216,13 @@ public final class Backup {
         FolderEdits.requireRestorable(FolderEdits.saved(path), archive == null);
         new BackupSettings(path, root).seal();
         DurableFiles.syncTree(path);
-        Manifest manifest = new Manifest(stamp, wholeStamp, List.copyOf(parts), archive != null, new BackedUpLedger(path, root).earlierFiles());
+        Manifest manifest = new Manifest(
+                stamp,
+                wholeStamp,
+                List.copyOf(parts),
+                archive != null,
+                new BackedUpLedger(path, root).earlierFiles(),
+                OwedRecord.inventories(site));
         BackupCheck.requireFit(root, manifest);
         manifest.write(root);
         return manifest;

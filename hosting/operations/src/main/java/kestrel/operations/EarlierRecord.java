@@ -1,6 +1,8 @@
 package kestrel.operations;
 
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -29,11 +31,13 @@ import kestrel.log.HistoryTags;
 import kestrel.log.Proof;
 import kestrel.log.SegmentCopies;
 import kestrel.log.Segments;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Disk;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Stamp;
+import kestrel.runtime.FolderDisk;
 
 /** What the old archives hold from before a backup's logs: the ledger, and the record of orders with its checkpoints. */
 final class EarlierRecord {
@@ -42,6 +46,8 @@ final class EarlierRecord {
     private final Manifest manifest;
     private final ClusterFile saved;
     private final List<InheritedFiles.Source> archives = new ArrayList<>();
+    /** By service, those of which the new archive does not have all, as {@link #handTo} left it. */
+    private final Map<String, OwedRecord> unfilled = new LinkedHashMap<>();
 
     /** What a log in an archive shows of its history. */
     private enum Kinship {
@@ -81,6 +87,14 @@ final class EarlierRecord {
                     .toList();
             // The venue is told only of these archives, and not of those that they in turn were copying.
             heir.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
+            for (OwedRecord owed : nameShortfalls()) {
+                // A log of which no archive was given begins anew, as it does after a backup that stands alone.
+                if (heir.pendingFolders().contains(owed.service())
+                        || (owed.missingAt().isPresent()
+                                && !files(heir, owed.service()).starts().isEmpty())) {
+                    unfilled.put(owed.service(), owed);
+                }
+            }
             List<String> absent = unfinished.stream()
                     .flatMap(old -> old.absentFolders().stream())
                     .distinct()
@@ -105,6 +119,31 @@ final class EarlierRecord {
                     + " while it runs; keep that until kestrel archive no longer names it");
         }
         return heir;
+    }
+
+    /** Says what the archives lack of the record of orders, and returns all that they should have. */
+    List<OwedRecord> nameShortfalls() {
+        InheritedFiles old = inherited();
+        List<OwedRecord> all = new ArrayList<>();
+        if (!archives.isEmpty()) {
+            manifest.inventories()
+                    .forEach((service, inventory) -> OwedRecord.of(service, inventory, old, saved.tuning())
+                            .ifPresent(all::add));
+        }
+        all.forEach(owed -> owed.shortfall().ifPresent(Progress::say));
+        return all;
+    }
+
+    /** After {@link #handTo}, and once the data folders have their logs. Those then miss what is lost, or never gets copied. */
+    void handInventoryTo(ClusterFolder folder) {
+        for (String process : folder.names()) {
+            Path data = folder.dataDir(process);
+            unfilled.forEach((service, owed) -> {
+                if (Files.exists(data.resolve(Store.logPath(service)))) {
+                    owed.inventory().saveIn(new Folder(new FolderDisk(data), Store.marksPath(service), saved.id()));
+                }
+            });
+        }
     }
 
     /** Fails if none of the archives is one that the ledger was kept in. */
@@ -184,12 +223,18 @@ final class EarlierRecord {
         return new Segments(new Folder(archive, folder, saved.id()));
     }
 
-    /** Moves a log's origin back to the first file that it has inherited, so that its members check, mend and hand on those too. */
+    /** Moves a log's origin back to the first file that it has inherited, or should have, so that its members check, mend and hand on those too. */
     Origin earliest(Origin origin, Disk heir) {
         Segments files = files(heir, ServiceNames.funds(origin.partition()));
         Cursor first = files.starts().isEmpty()
                 ? null
                 : files.startCursor(files.starts().first());
+        OwedRecord owed = unfilled.get(ServiceNames.funds(origin.partition()));
+        if (owed != null
+                && owed.missingAt().isPresent()
+                && (first == null || owed.start().position() < first.position())) {
+            first = owed.start();
+        }
         return first == null ? origin : new Origin(origin.partition(), first.position(), first.chain());
     }
 

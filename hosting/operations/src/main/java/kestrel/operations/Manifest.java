@@ -3,12 +3,15 @@ package kestrel.operations;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
+import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
@@ -25,8 +28,15 @@ import kestrel.protocol.operate.NoteBackup;
  * @param parts the funds partitions in order, then the services of the placement
  * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
  * @param earlierLedger its files from before the ledger's last gap
+ * @param inventories by service, what its copies answered for in their archives
  */
-public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive, List<LedgerFile> earlierLedger) {
+public record Manifest(
+        long stamp,
+        long wholeStamp,
+        List<Part> parts,
+        boolean isInArchive,
+        List<LedgerFile> earlierLedger,
+        Map<String, Inventory> inventories) {
     static final String FILE = "manifest";
     private static final int VERSION = 3;
 
@@ -36,7 +46,7 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
     record LedgerFile(long start, long end) {}
 
     Manifest(long stamp, long wholeStamp, List<Part> parts, boolean isInArchive) {
-        this(stamp, wholeStamp, parts, isInArchive, List.of());
+        this(stamp, wholeStamp, parts, isInArchive, List.of(), Map.of());
     }
 
     /** All that was acknowledged up to this is in the backup. */
@@ -100,7 +110,17 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
                 in.list(part -> new Part(part.text(), part.flag(), Cursor.read(part), Cursor.read(part))),
                 version >= 3 && in.flag(),
                 // Earlier releases neither write nor read the rest.
-                in.hasRemaining() ? in.list(file -> new LedgerFile(file.varint(), file.varint())) : List.of());
+                in.hasRemaining() ? in.list(file -> new LedgerFile(file.varint(), file.varint())) : List.of(),
+                readInventories(in));
+    }
+
+    private static Map<String, Inventory> readInventories(Decoder in) {
+        Map<String, Inventory> inventories = new LinkedHashMap<>();
+        if (in.hasRemaining()) {
+            in.list(log -> Map.entry(log.text(), Inventory.read(log)))
+                    .forEach(log -> inventories.put(log.getKey(), log.getValue()));
+        }
+        return inventories;
     }
 
     void write(Folder root) {
@@ -116,6 +136,11 @@ public record Manifest(long stamp, long wholeStamp, List<Part> parts, boolean is
                             part.end().write(out);
                         })
                         .flag(isInArchive)
-.list(earlierLedger, (file, out) -> out.varint(file.start()).varint(file.end())));
+                        .list(
+                                earlierLedger,
+                                (file, out) -> out.varint(file.start()).varint(file.end()))
+                        .list(
+                                List.copyOf(inventories.entrySet()),
+                                (log, out) -> log.getValue().write(out.text(log.getKey()))));
     }
 }

@@ -95,6 +95,7 @@ public final class Restore {
 
     /** Reads all of the ledger that the backup leaves to the archive. A restore leaves that to the venue's routine checks. */
     public void checkArchivedLedger() {
+        var _ = record.nameShortfalls();
         record.ledgerGap(true).ifPresent(gap -> {
             throw new CommandException(gap);
         });
@@ -202,6 +203,7 @@ public final class Restore {
                 .map(folder::dataDir)
                 .filter(Files::exists)
                 .forEach(data -> Node.adopt(spec, history, new FolderDisk(data)));
+        record.handInventoryTo(folder);
         DurableFiles.syncTree(folder.path());
     }
 

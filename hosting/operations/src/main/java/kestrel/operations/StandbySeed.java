@@ -50,11 +50,12 @@ final class StandbySeed {
                 .filter(Files::exists)
                 .forEach(data -> Node.adopt(spec, standby.file().history(), new FolderDisk(data)));
         // All of it, since the standby may not reach that archive, and must outlive it.
-        var _ = new EarlierRecord(
-                        manifest,
-                        live.folder.file(),
-                        new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))))
-                .handTo(standby, Long.MAX_VALUE);
+        EarlierRecord record = new EarlierRecord(
+                manifest,
+                live.folder.file(),
+                new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))));
+        var _ = record.handTo(standby, Long.MAX_VALUE);
+        record.handInventoryTo(standby);
         ClusterFolder.deleteTree(copy);
         DurableFiles.syncTree(standby.path());
     }

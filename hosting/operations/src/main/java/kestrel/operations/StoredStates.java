@@ -28,7 +28,13 @@ public final class StoredStates {
             all = all.withViolations(damaged(folder));
             Survey survey = remote.survey();
             ArchiveUsers users = new ArchiveUsers(
-                    remote, folder, survey.holders().keySet().stream().flatMap(service -> survey.copies(service).stream()).map(Survey.Copy::process).distinct().toList());
+                    remote,
+                    folder,
+                    survey.holders().keySet().stream()
+                            .flatMap(service -> survey.copies(service).stream())
+                            .map(Survey.Copy::process)
+                            .distinct()
+                            .toList());
             if (!users.leftBehind().isEmpty()) {
                 all = all.withUnchecked("the bucket, since a folder is still the archive of "
                         + String.join(", ", users.leftBehind())

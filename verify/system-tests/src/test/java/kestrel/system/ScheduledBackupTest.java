@@ -15,6 +15,8 @@ import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A venue that nobody has backed up can be restored from its archive alone. */
 @Timeout(600)
@@ -148,6 +150,37 @@ class ScheduledBackupTest {
 
             assertThat(Invocation.in(desk, "audit").out()).contains("violation: on the host of", "cannot be restored");
             assertThat(Invocation.in(desk, "backup").err()).contains("is not where a settlement twin archives");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredVenueMissesTheOldestFilesOfItsRecord(boolean goAfterTheRestore) throws IOException {
+        Path archive = files.resolve("old/archive");
+        try (TestCluster old = start("--set=backup_interval_ms=0", "--set=restore_copy_bytes=0")) {
+            while (FolderDisk.readOnly(archive).list("funds-0").size() < 4) {
+                old.trade(1000);
+            }
+            long end = old.logOf("funds-0", "funds-0").end();
+            while (Stream.of("funds-0", "funds-1", "funds-2")
+                    .anyMatch(member -> old.logOf(member, "funds-0").start() < end)) {
+                old.trade(1000);
+            }
+            old.succeed("backup");
+            old.succeed("down");
+        }
+        Path oldest = archive.resolve("funds-0/" + FIRST);
+        if (!goAfterTheRestore) {
+            Files.delete(oldest);
+            assertThat(check().err()).contains("older record of funds-0 at position 0");
+        }
+        Invocation restore = Invocation.in(files.resolve("new"), "restore", "--from=" + archive);
+        assertThat(restore.err().contains("older record of")).isNotEqualTo(goAfterTheRestore);
+        Files.deleteIfExists(oldest);
+
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            restored.succeed("up");
+            assertThat(restored.run("audit").out()).contains("not checked: the archive of funds-0");
         }
     }
 

@@ -152,5 +152,7 @@ public enum MessageType {
     /** Asks a process to read the backups and checkpoints in its archive. */
     VERIFY_STORED_STATES,
     /** Has a process leave a sign in the archive that it uses. The answer is an {@code ArchiveSign}. */
-    SIGN_ARCHIVE
+    SIGN_ARCHIVE,
+    /** Asks a copy of a log for its {@code Inventory} of the archived record. */
+    ASK_INVENTORY
 }

@@ -167,10 +167,7 @@ final class CopyServer {
         long number = question.varint();
         long offset = question.varint();
         long least = question.hasRemaining() ? question.varint() : 0;
-        if (source != null
-                && source.store().newestSnapshotEnd() < least
-                && source.store().settled() >= least) {
-            source.store().ensureSnapshot(header -> header.output().position() >= least);
+        if (source != null && source.store().awaitsSnapshotFrom(least)) {
             answer.accept(new Encoder());
             return;
         }

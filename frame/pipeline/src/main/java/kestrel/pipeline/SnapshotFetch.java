@@ -48,7 +48,7 @@ public final class SnapshotFetch {
         ask(number, 0);
     }
 
-    /** Asks for the newest. If that is from before this position, a holder that can first takes a later one. */
+    /** Asks for the newest. If that is from before this position, its holder first catches up, and takes a later one. */
     void startFrom(long position) {
         leastPosition = position;
         start(NEWEST);

@@ -361,6 +361,21 @@ public final class Store<M extends StateMachine> {
         }
     }
 
+    /**
+     * Whether a copy whose log begins there should wait for a later snapshot than this one has, since an earlier one would cost
+     * it that log. It should not if this copy holds the position without knowing it to be final, which may take that copy's vote.
+     */
+    boolean awaitsSnapshotFrom(long position) {
+        if (newestSnapshotEnd() >= position) {
+            return false;
+        }
+        if (settled() >= position) {
+            ensureSnapshot(header -> header.output().position() >= position);
+            return true;
+        }
+        return log == null || log.durable() < position;
+    }
+
     /** A read of the log failed. */
     public void suspectDamage() {
         if (scrubber != null) {

@@ -67,11 +67,14 @@ class FetchedSnapshotTest {
         assertThat(restarted.lostLog).isEqualTo(parted);
     }
 
-    @Test
-    void aLogThatBeginsAfterTheOthersSnapshotIsKeptAndGetsALaterOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatBeginsAfterTheOthersSnapshotIsKeptAndGetsALaterOne(boolean otherLags) {
         b.snapshots = false;
-        b.record(rangeClosed(101, 200));
-        rig.await(() -> b.store().settled() == a.store().settled());
+        long end = a.store().settled();
+        if (!otherLags) {
+            catchUp(end);
+        }
         long earlier = Objects.requireNonNull(a.store().log())
                 .segments()
                 .starts()
@@ -83,6 +86,9 @@ class FetchedSnapshotTest {
 
         Tape restarted = rig.tape("a", Tape.VOTER);
         rig.runMillis(1000);
+        if (otherLags) {
+            catchUp(end);
+        }
         b.snapshots = true;
         rig.await(() -> restarted.store().log() != null);
 
@@ -102,6 +108,11 @@ class FetchedSnapshotTest {
         rig.world.runFor(Duration.ofSeconds(1));
 
         assertThat(rig.world.rarePaths()).doesNotContainKey(RarePath.COPIED_FROM_PEER);
+    }
+
+    private void catchUp(long end) {
+        b.record(rangeClosed(101, 200));
+        rig.await(() -> b.store().settled() == end);
     }
 
     private void fetch() {

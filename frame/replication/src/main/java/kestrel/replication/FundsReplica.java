@@ -197,6 +197,11 @@ public final class FundsReplica extends Replica {
         return sequencer != null && sequencer.isFlooded();
     }
 
+    @Override
+    long venueMicros() {
+        return clock.bestMicros();
+    }
+
     /** Without its own first entry, a new partition has only a part of the log that it was split from. */
     @Override
     boolean couldServe() {

@@ -114,7 +114,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 16 / segmentBytes);
         LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
-        consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
+        consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
         pairNotes = new PairNotes(host, fence.archiveDisk());
@@ -293,6 +293,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** In each turn, once the machine has been given its work. */
     void afterApplying(long nowNanos) {}
+
+    /** The time that an entry would get now, or zero if the log's stamps follow no clock of its members. */
+    long venueMicros() {
+        return 0;
+    }
 
     /** Whether it leads, and has more requests than it can decide. */
     boolean isFlooded() {

@@ -96,6 +96,11 @@ final class VenueClock {
         return platform.nanos() / 1000 + offset;
     }
 
+    /** The same, or the wall clock while this one is not set. */
+    long bestMicros() {
+        return isSet() ? micros() : platform.wallMicros();
+    }
+
     void step(long nowNanos) {
         for (int i = 0; i < peers.size(); i++) {
             Peer peer = peers.get(i);

@@ -49,6 +49,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     final Relocations relocations;
     private final Mesh mesh;
     private final Host host;
+    private final VenueClock clock;
     private final Store<Stateless> store;
     private @Nullable ReplicatedLog log;
     private int entriesWanted;
@@ -64,7 +65,9 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         leaders = new Leaders(mesh);
         relocations = new Relocations(host, leaders);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
-        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop);
+        clock = new VenueClock(
+                mesh, group.peers.stream().map(Group.Peer::link).toList(), () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
+        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop, clock::bestMicros);
     }
 
     public static void init(ClusterSpec spec, Disk disk, Membership first) {
@@ -106,6 +109,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
 
     @Override
     public long step(long nowNanos) {
+        clock.step(nowNanos);
         long deadline = consensus.step(nowNanos);
         Leader leader = consensus.leader();
         if (leader != null) {
@@ -113,7 +117,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 entriesWanted = Math.max(0, entriesWanted - 1);
                 Encoder batch =
                         new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());
-                log().append(Stamp.next(log().lastStamp(), host.platform().wallMicros(), 0), new Decoder().wrap(batch));
+                log().append(Stamp.next(log().lastStamp(), clock.bestMicros(), 0), new Decoder().wrap(batch));
             }
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log().log.flush();

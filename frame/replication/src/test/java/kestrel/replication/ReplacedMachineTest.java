@@ -107,6 +107,70 @@ class ReplacedMachineTest {
         trio.assertGoesOnFrom(committed);
     }
 
+    /** As when a time server that both follow is wrong. */
+    @ParameterizedTest
+    @CsvSource({"30,false", "90,false", "90,true"})
+    void norIfBothClocksAreSetBack(int seconds, boolean reboots) {
+        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+        replaceWithAMemberOut();
+        trio.commit();
+        List.of("a", "c").forEach(name -> trio.host(name).jumpWallClock(Duration.ofSeconds(-seconds)));
+        if (reboots) {
+            restart("c", Disk.INTACT, old);
+        }
+
+        assertWaitsBesideTheOldMachine("a", Disk.OLD, old, seconds);
+    }
+
+    @Test
+    void itsSuccessorIsNotHurriedByTwoClocksThatLeapAhead() {
+        var _ = imageAsItIsCutOffWithAMemberOut();
+        List.of("a", "d").forEach(name -> trio.host(name).jumpWallClock(Duration.ofHours(1)));
+        move("d");
+        Member successor = trio.start("c", "d", movedFile());
+
+        trio.runSeconds(30);
+        assertThat(successor.hasRecovered()).isFalse();
+        trio.await(successor::hasRecovered);
+    }
+
+    @Test
+    void aLateCommitDoesNotLengthenTheLease() {
+        trio.host("b").cutPower();
+        trio.runSeconds(5);
+        List<String> pair = List.of("a", "c");
+        trio.commit();
+        trio.runSeconds(1);
+        pair.forEach(name -> trio.host(name).disk().writeTakes(Duration.ofSeconds(10)));
+        long late = trio.commit().position();
+        trio.await(() -> pair.stream().allMatch(name -> trio.member(name).log().commit() >= late));
+        cut("a", "c");
+        pair.forEach(name -> trio.host(name).disk().writeTakes(Duration.ZERO));
+        trio.runSeconds(12);
+        pair.forEach(name -> trio.host(name).cutPower());
+        trio.runSeconds(13);
+
+        trio.world.network().healAll();
+        pair.forEach(trio::start);
+        trio.runSeconds(5);
+        assertThat(pair).noneMatch(name -> trio.member(name).hasRecovered());
+    }
+
+    @Test
+    void theFirstCommitAfterALongCutIsALeaseAtOnce() {
+        trio.host("b").cutPower();
+        trio.runSeconds(5);
+        cut("a", "c");
+        trio.runSeconds(60);
+        trio.world.network().healAll();
+        trio.awaitLeader();
+        trio.world.runFor(Duration.ofMillis(200));
+
+        List.of("a", "c").forEach(name -> trio.host(name).cutPower());
+        List.of("a", "c").forEach(trio::start);
+        trio.commit();
+    }
+
     @ParameterizedTest
     @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
     void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
@@ -253,12 +317,16 @@ class ReplacedMachineTest {
     }
 
     private void assertWaitsBesideTheOldMachine(String name, Disk disk, SimDisk.Image old) {
+        assertWaitsBesideTheOldMachine(name, disk, old, 10);
+    }
+
+    private void assertWaitsBesideTheOldMachine(String name, Disk disk, SimDisk.Image old, int seconds) {
         String third = name.equals("a") ? "b" : "a";
         trio.world.network().healAll();
         cut("c", third, "d");
         cut(name, third, "d");
         restart(name, disk, old);
-        trio.runSeconds(10);
+        trio.runSeconds(seconds);
         assertThat(trio.member(name).hasRecovered()).isFalse();
 
         trio.world.network().healAll();

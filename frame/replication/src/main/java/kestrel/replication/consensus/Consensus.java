@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,7 @@ public final class Consensus {
     private final Runnable beforeStepDown;
 
     private final BooleanSupplier couldServe;
+    private final LongSupplier venueMicros;
     private final Election election;
     private final StopNotices stopNotices;
     private final Block scratch = new Block(0);
@@ -53,14 +55,16 @@ public final class Consensus {
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
-     * election only while {@code couldServe}, or to pass its log on; it votes either way.
+     * election only while {@code couldServe}, or to pass its log on; it votes either way. {@code venueMicros} is the time that an
+     * entry would get now.
      */
-    public Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe) {
+    public Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe, LongSupplier venueMicros) {
         this.group = group;
         syncPace = new SyncPace(group.host, store.service());
         this.store = store;
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
+        this.venueMicros = venueMicros;
         election = new Election(group, couldServe);
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
@@ -213,6 +217,7 @@ public final class Consensus {
         if (current == null) {
             return Agent.IDLE;
         }
+        group.onLastEntry(current.lastStamp());
         if (current.log.end() == 0) {
             group.setRefilling(true);
         }
@@ -278,7 +283,7 @@ public final class Consensus {
 
     private void timeCommit(ReplicatedLog current) {
         if (current.commit() != timedCommit && !current.allCountAtCommit() && isCurrent()) {
-            PairLease.onCommit(group, current);
+            PairLease.onCommit(group, current, venueMicros);
         }
         timedCommit = current.commit();
     }

@@ -59,6 +59,8 @@ public final class Group {
 
     private boolean mayLackMoves;
     private long skewMicros;
+    private long lastStamp;
+    private long quietSince;
     private Whereabouts whereabouts = Whereabouts.NONE;
     private List<Whereabouts.Incarnation> incarnations = List.of();
 
@@ -72,6 +74,7 @@ public final class Group {
         self = names.indexOf(host.mesh().self());
         timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
         patience = new Patience(timeoutNanos);
+        quietSince = host.platform().nanos();
         for (int index = 0; index < names.size(); index++) {
             if (index != self) {
                 peers.add(new Peer(index, host.mesh().link(names.get(index))));
@@ -162,6 +165,18 @@ public final class Group {
     void keepSkew(long micros) {
         skewMicros = micros;
         record(term, votedFor);
+    }
+
+    /** For how long this process has run since its log last changed. The last commit is at least as old, whatever the wall clocks say. */
+    long quietMicros() {
+        return (host.platform().nanos() - quietSince) / 1000;
+    }
+
+    void onLastEntry(long stamp) {
+        if (stamp != lastStamp) {
+            lastStamp = stamp;
+            quietSince = host.platform().nanos();
+        }
     }
 
     /** Which machine this member takes each of the three to be. */

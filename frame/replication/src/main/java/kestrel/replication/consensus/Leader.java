@@ -33,6 +33,8 @@ public final class Leader {
     private long quietEnd;
     private long quietSince;
     private boolean owesRenewal;
+    /** Whether an entry tells of a commit of this term. A member that restarts knows only of such commits. */
+    private boolean hasLoggedCommit;
 
     Leader(Group group, ReplicatedLog log, Store<?> store, long voteNanos, long nowNanos) {
         lag = new CommitLag(voteNanos);
@@ -115,6 +117,11 @@ public final class Leader {
     }
 
     void advanceCommit(long nowNanos) {
+        if (log.log.end() != quietEnd) {
+            quietEnd = log.log.end();
+            quietSince = nowNanos;
+            hasLoggedCommit = isEstablished();
+        }
         long own = log.log.durable();
         long first = membership.counts(feeds[0].member) ? feeds[0].synced() : 0;
         long second = membership.counts(feeds[1].member) ? feeds[1].synced() : 0;
@@ -124,11 +131,8 @@ public final class Leader {
             log.commitTo(onTwo);
         }
         lag.observe(log.log.end(), log.commit(), nowNanos);
-        if (log.log.end() != quietEnd) {
-            quietEnd = log.log.end();
-            quietSince = nowNanos;
-        }
-        owesRenewal = membership.phase() == Membership.Phase.OUT && nowNanos - quietSince > RENEWAL_NANOS;
+        owesRenewal = membership.phase() == Membership.Phase.OUT
+                && (nowNanos - quietSince > RENEWAL_NANOS || (isEstablished() && !hasLoggedCommit));
         if (log.commit() > changedAt) {
             reviewMembership(nowNanos);
         }

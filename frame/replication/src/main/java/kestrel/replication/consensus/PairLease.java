@@ -1,5 +1,6 @@
 package kestrel.replication.consensus;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,25 +24,29 @@ public final class PairLease {
     /** The longest that a successor waits. */
     public static final Duration WAIT = Duration.ofNanos(WAIT_MICROS * 1000);
 
-    /** What a commit's own delay may add to a skew before that is written again. It only shortens the lease. */
-    private static final long DELAY_MICROS = 5_000_000;
+    /** How much a skew may grow before it is written again. That only shortens the lease. */
+    private static final long GROWTH_MICROS = 5_000_000;
 
-    /** A member's wall clock and its {@link Group#skewMicros skew}, and the venue's time at its last known commit and at its last entry. */
-    record Times(long wallMicros, long skewMicros, long commitMicros, long lastMicros) {
+    /**
+     * A member's wall clock and its {@link Group#skewMicros skew}, the venue's time at its last known commit and at its last entry, and
+     * for how long it has {@link Group#quietMicros run without a new entry}.
+     */
+    record Times(long wallMicros, long skewMicros, long commitMicros, long lastMicros, long quietMicros) {
         static Times of(Group group, @Nullable ReplicatedLog log) {
-            long wall = group.host.platform().wallMicros();
-            return log == null
-                    ? new Times(wall, group.skewMicros(), 0, 0)
-                    : new Times(
-                            wall, group.skewMicros(), Stamp.micros(log.commitStamp()), Stamp.micros(log.lastStamp()));
+            return new Times(
+                    group.host.platform().wallMicros(),
+                    group.skewMicros(),
+                    log == null ? 0 : Stamp.micros(log.commitStamp()),
+                    log == null ? 0 : Stamp.micros(log.lastStamp()),
+                    group.quietMicros());
         }
 
         Encoder write(Encoder out) {
-            return out.i64(wallMicros).signed(skewMicros).varint(commitMicros).varint(lastMicros);
+            return out.i64(wallMicros).signed(skewMicros).varint(commitMicros).varint(lastMicros).varint(quietMicros);
         }
 
         static Times read(Decoder in) {
-            return new Times(in.i64(), in.signed(), in.varint(), in.varint());
+            return new Times(in.i64(), in.signed(), in.varint(), in.varint(), in.varint());
         }
 
         /** A clock that was wrong may still be so, or may have been put right. */
@@ -52,29 +57,37 @@ public final class PairLease {
 
     private PairLease() {}
 
-    /** For a member that has just learned of a commit while another does not count. With sound clocks it writes nothing. */
-    static void onCommit(Group group, ReplicatedLog log) {
-        long skew = group.host.platform().wallMicros() - Stamp.micros(log.commitStamp());
-        if (skew < group.skewMicros() - SLACK_MICROS / 2 || skew > group.skewMicros() + DELAY_MICROS) {
+    /**
+     * For a member that has just learned of a commit while another does not count. With sound clocks it writes nothing. The stamp
+     * alone would make a commit's delay pass for a skew, and the venue's time alone would miss stamps that have run ahead.
+     */
+    static void onCommit(Group group, ReplicatedLog log, LongSupplier venueMicros) {
+        // In this order, a pause between the two readings only shortens the lease.
+        long wall = group.host.platform().wallMicros();
+        long skew = wall - Math.max(venueMicros.getAsLong(), Stamp.micros(log.commitStamp()));
+        if (skew < group.skewMicros() - SLACK_MICROS / 2 || skew > group.skewMicros() + GROWTH_MICROS) {
             group.keepSkew(skew);
         }
     }
 
-    /** By both clocks, so that one which jumps can only end it early. */
+    /** By both wall clocks and both monotonic ones, so that any which is sound ends it in time. */
     static boolean holds(Times one, Times other) {
         long commit = Math.max(one.commitMicros, other.commitMicros);
         return Stream.of(one, other)
-                .allMatch(clock -> clock.agesOf(commit).anyMatch(age -> age > -SLACK_MICROS && age < LEASE_MICROS));
+                .allMatch(clock -> isRecent(clock.quietMicros) && clock.agesOf(commit).anyMatch(PairLease::isRecent));
+    }
+
+    private static boolean isRecent(long age) {
+        return age > -SLACK_MICROS && age < LEASE_MICROS;
     }
 
     /**
-     * By both clocks, or else by the time for which the survivor has known of the successor. Every commit that the old machine
-     * knows of is in the survivor's log.
+     * By both wall clocks and the survivor's monotonic one, or else by the time for which the survivor has known of the
+     * successor. Every commit that the old machine knows of is in the survivor's log.
      */
     static boolean hasEnded(Times successor, Times survivor, long knownForNanos) {
-        return Stream.of(successor, survivor)
-                        .flatMapToLong(clock -> clock.agesOf(survivor.lastMicros))
-                        .allMatch(age -> age > WAIT_MICROS)
+        LongStream ages = Stream.of(successor, survivor).flatMapToLong(clock -> clock.agesOf(survivor.lastMicros));
+        return (survivor.quietMicros > WAIT_MICROS && ages.allMatch(age -> age > WAIT_MICROS))
                 || knownForNanos / 1000 > WAIT_MICROS;
     }
 }

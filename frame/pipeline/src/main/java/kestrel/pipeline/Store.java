@@ -81,6 +81,11 @@ public final class Store<M extends StateMachine> {
         /** A snapshot was found or fetched with none of its log. A new log, which looks whole, is begun once this returns. */
         default void onLogLost() {}
 
+        /** Whether another copy's snapshot can be of this service's log, whatever it is wanted for. */
+        default boolean mayTake(SnapshotHeader offered) {
+            return true;
+        }
+
         /** The log and the state are about to be replaced. */
         void onClosing();
 
@@ -284,7 +289,7 @@ public final class Store<M extends StateMachine> {
             replaceFrom(offer, service, _ -> true);
             offer = null;
         }
-        replaceFrom(owner.peers(), service, useful);
+        replaceFrom(owner.peers(), service, useful.and(owner::mayTake));
     }
 
     /** As {@link #replaceWith}, from the holders of a service whose log this one's continues. */

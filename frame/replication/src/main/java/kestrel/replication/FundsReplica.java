@@ -82,7 +82,7 @@ public final class FundsReplica extends Replica {
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
-                () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
+                () -> log == null ? 0 : Stamp.micros(log.lastStamp()), group::skewMicros);
         laneReaders = new LaneReaders(host.mesh());
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);

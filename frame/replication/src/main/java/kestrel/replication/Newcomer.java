@@ -95,10 +95,11 @@ final class Newcomer {
 
     private Outcome advance(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
         Venue venue = leaders.venue();
-        if (group.partition == 0
-                || (log != null && Stamp.partition(log.lastStamp()) == group.partition)
-                || (venue != null && venue.listing().partitions() > group.partition)) {
+        if (log != null && Stamp.partition(log.lastStamp()) == group.partition) {
             return Outcome.RECOVERS;
+        }
+        if (venue != null && venue.listing().partitions() > group.partition) {
+            return recover(log);
         }
         Split split = venue == null ? null : venue.placement().split(group.partition);
         unwanted = venue != null && split == null;
@@ -109,7 +110,7 @@ final class Newcomer {
             return Outcome.WAITS;
         }
         if (log == null || log.log.end() == 0 || Stamp.partition(log.lastStamp()) != split.from()) {
-            return startAfresh(split, 0);
+            return startAfresh(split, log, 0);
         }
         forgetBeforeSnapshot(log.log);
         log.commitAll();
@@ -128,12 +129,40 @@ final class Newcomer {
         return learner == null ? Outcome.WAITS : learn(learner, split, log, state);
     }
 
+    /** A try that was called off may have left a copy of another donor here, whose terms and length would pass for this partition's. */
+    private Outcome recover(@Nullable ReplicatedLog log) {
+        close();
+        unwanted = false;
+        if (log == null) {
+            return store.needsSnapshot() ? Outcome.RECOVERS : Outcome.WAITS;
+        }
+        if (log.log.end() == 0 || belongsTo(group.partition, leaders.venue(), log.lastStamp(), log.log.end())) {
+            return Outcome.RECOVERS;
+        }
+        store.replaceWith(_ -> true);
+        return Outcome.WAITS;
+    }
+
+    /** Whether an entry with that stamp and end may be in a partition's log: it is its own, or its donor's from up to the fork. */
+    static boolean belongsTo(int partition, @Nullable Venue venue, long stamp, long end) {
+        if (Stamp.partition(stamp) == partition) {
+            return true;
+        }
+        if (venue == null) {
+            return false;
+        }
+        Split split = venue.placement().split(partition);
+        return split == null
+                || (Stamp.partition(stamp) == split.from()
+                        && (split.stage() != Split.Stage.DONE || end <= split.start().position()));
+    }
+
     private Outcome learn(Learner from, Split split, ReplicatedLog log, AppliedState state) {
         boolean copying = split.stage() == Split.Stage.COPYING;
         if (from.lacksNext() || from.isDiverged() || (copying && from.bytesBehind() > FAR_BEHIND_BYTES)) {
             // Another member of the other partition may still have the entries, and nobody else may.
             boolean hopeless = copying || steps.knowsStart();
-            return hopeless ? startAfresh(split, from.isDiverged() ? 0 : log.log.end()) : Outcome.WAITS;
+            return hopeless ? startAfresh(split, log, from.isDiverged() ? 0 : log.log.end()) : Outcome.WAITS;
         }
         from.copy(state.position(), this::isFork);
         Invariant.check(
@@ -155,10 +184,10 @@ final class Newcomer {
     }
 
     /** Once the accounts are divided, a snapshot of the other partition may be from after the fork. */
-    private Outcome startAfresh(Split split, long afterPosition) {
+    private Outcome startAfresh(Split split, @Nullable ReplicatedLog log, long afterPosition) {
         ready = false;
         if (split.stage() != Split.Stage.COPYING) {
-            return Outcome.RECOVERS;
+            return recover(log);
         }
         // A leader has enough to do, and every request waits for it.
         Link leader = leaders.leader(split.from());

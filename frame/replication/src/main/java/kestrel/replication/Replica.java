@@ -378,6 +378,12 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         return true;
     }
 
+    /** Stamps rise along a log, so a snapshot that is further on than the commit, and no later, is of another one. */
+    @Override
+    public boolean mayTake(SnapshotHeader offered) {
+        return offered.output().position() <= visible() || offered.stamp() > watermark();
+    }
+
     @Override
     public void onLogLost() {
         consensus.onLogLost();

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import kestrel.simworld.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -161,6 +162,34 @@ class GrowthTest {
 
         assertThat(market.venue().placement().enrolled()).isEmpty();
         assertThat(market.refusals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theCopyThatAnEarlierTryLeftOnADiskOverrulesNobody(int firstDonor) {
+        Market market = new Market(2);
+        for (int terms = 0; terms < 4; terms++) {
+            market.cluster.holders(ServiceNames.funds(firstDonor)).forEach(one -> one.stop(false, Duration.ofMillis(100)));
+            market.pass(2);
+        }
+        List<Machine> members = market.addPartition(firstDonor);
+        members.getLast().stop(false, Duration.ofSeconds(4));
+        market.within(5, () -> market.venue().placement().splits().isEmpty());
+        Machine reused = members.getFirst();
+        SimDisk.Image leftover = reused.host.disk().image();
+        market.pass(2);
+        market.operate(new AddPartition(1, 2, members.stream().map(one -> one.process.enrolment()).toList()));
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+        market.depositForAll();
+
+        reused.stop(true, Duration.ofMillis(100));
+        reused.host.disk().restore(leftover);
+        market.pass(5);
+
+        assertThat(members).allMatch(member -> member.host.isRunning());
+        market.within(5, market.cluster::isLive);
+        members.getLast().destroy();
+        market.requireService();
     }
 
     @Test

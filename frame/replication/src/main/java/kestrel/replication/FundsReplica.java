@@ -82,7 +82,8 @@ public final class FundsReplica extends Replica {
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
-                () -> log == null ? 0 : Stamp.micros(log.lastStamp()), group::skewMicros);
+                () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
+                group::skewMicros);
         laneReaders = new LaneReaders(host.mesh());
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
@@ -195,6 +196,16 @@ public final class FundsReplica extends Replica {
     @Override
     boolean isFlooded() {
         return sequencer != null && sequencer.isFlooded();
+    }
+
+    @Override
+    public boolean mayTake(SnapshotHeader offered) {
+        return super.mayTake(offered)
+                && Newcomer.belongsTo(
+                        group.partition,
+                        leaders.venue(),
+                        offered.stamp(),
+                        offered.output().position());
     }
 
     @Override

@@ -154,7 +154,8 @@ final class Newcomer {
         Split split = venue.placement().split(partition);
         return split == null
                 || (Stamp.partition(stamp) == split.from()
-                        && (split.stage() != Split.Stage.DONE || end <= split.start().position()));
+                        && (split.stage() != Split.Stage.DONE
+                                || end <= split.start().position()));
     }
 
     private Outcome learn(Learner from, Split split, ReplicatedLog log, AppliedState state) {

@@ -36,6 +36,7 @@ final class VenueClock {
         final Link link;
         long least;
         long most;
+        long skewMicros;
         long heardAt = NEVER;
         long askAt;
         boolean asked;
@@ -55,6 +56,7 @@ final class VenueClock {
     private final Platform platform;
     private final List<Peer> peers;
     private final LongSupplier loggedMicros;
+    private final LongSupplier skewMicros;
     private Footing footing = Footing.NONE;
     private long offset;
     private long doubtedSince = NEVER;
@@ -67,16 +69,27 @@ final class VenueClock {
     /** From a leap of the wall clock until another member has answered. The monotonic clock may have stood still. */
     private boolean shaken;
 
-    /** {@code loggedMicros} is the time of the log's last entry, as far as this member knows it. */
-    VenueClock(Mesh mesh, List<Link> otherMembers, LongSupplier loggedMicros) {
+    /** Whether the time was set by this wall clock, on answers too slow to show that it is not ahead. No other member takes it then. */
+    private boolean mayBeAhead;
+
+    /**
+     * @param loggedMicros the time of the log's last entry, as far as this member knows it
+     * @param skewMicros how far this wall clock was ahead of the venue's time, when a member was last out
+     */
+    VenueClock(Mesh mesh, List<Link> otherMembers, LongSupplier loggedMicros, LongSupplier skewMicros) {
         platform = mesh.platform();
         peers = otherMembers.stream().map(Peer::new).toList();
         this.loggedMicros = loggedMicros;
+        this.skewMicros = skewMicros;
         lastOwn = platform.wallMicros() - platform.nanos() / 1000;
         suspendedNanos = platform.suspendedNanos();
         mesh.onCall(MessageType.ASK_TIME, (_, answer) -> {
-            boolean sure = isSet() && footing == Footing.AGREED;
-            answer.accept(new Encoder().i64(platform.wallMicros()).flag(sure).i64(micros()));
+            boolean sure = isSet() && footing == Footing.AGREED && !mayBeAhead;
+            answer.accept(new Encoder()
+                    .i64(platform.wallMicros())
+                    .flag(sure)
+                    .i64(micros())
+                    .signed(skewMicros.getAsLong()));
         });
     }
 
@@ -150,13 +163,15 @@ final class VenueClock {
 
         boolean sure = answer.flag();
         long theirTime = answer.i64();
+        peer.skewMicros = answer.signed();
         boolean inStep = Math.abs(theirTime - theirWall) <= SMALL_MICROS;
         // A monotonic clock can stand still, and never leaps. So of two times that are each kept by one, the later is
         // right.
-        if (sure && (footing != Footing.AGREED || (inStep && theirTime - now - offset > SMALL_MICROS))) {
+        if (sure && (footing != Footing.AGREED || mayBeAhead || (inStep && theirTime - now - offset > SMALL_MICROS))) {
             footing = Footing.AGREED;
             doubtedSince = NEVER;
             offset = own >= theirTime - now && own <= theirTime - askedNanos / 1000 ? own : theirTime - now;
+            mayBeAhead = offset - (theirTime - now) > SMALL_MICROS;
         }
         review(own, nowNanos);
         noteIfWrong(own, nowNanos);
@@ -167,32 +182,46 @@ final class VenueClock {
         heard.removeIf(peer -> nowNanos - peer.heardAt > READING_LASTS_NANOS);
         long least = heard.stream().mapToLong(peer -> peer.least).min().orElseThrow();
         long most = heard.stream().mapToLong(peer -> peer.most).max().orElseThrow();
-        if (own >= least && own <= most) {
+        boolean heardAll = heard.size() == peers.size();
+        // The bounds of the middle clock.
+        long earliest = heardAll ? middle(own, heard.getFirst().least, heard.getLast().least) : least;
+        long latest = heardAll ? middle(own, heard.getFirst().most, heard.getLast().most) : most;
+        boolean mayBeMiddle = own >= least && own <= most;
+        if (mayBeMiddle && footing != Footing.AGREED) {
+            mayBeAhead = true;
             moveTo(own, nowNanos);
-        } else if (heard.size() == peers.size()) {
-            // This wall clock is the odd one out, so the middle one is the other member's that is nearer to it.
-            Peer middle = distance(own, heard.getFirst()) <= distance(own, heard.getLast())
-                    ? heard.getFirst()
-                    : heard.getLast();
-            moveTo(footing == Footing.AGREED ? Math.clamp(offset, middle.least, middle.most) : middle.least, nowNanos);
+        } else if (mayBeMiddle && latest - earliest <= SMALL_MICROS) {
+            moveTo(own, nowNanos);
+        } else if (heardAll) {
+            moveTo(footing == Footing.AGREED ? Math.clamp(offset, earliest, latest) : earliest, nowNanos);
         } else if (footing == Footing.AGREED) {
             // The monotonic clock votes in place of the absent member.
             long other = Math.clamp(offset, least, most);
-            moveTo(Math.clamp(offset, Math.min(own, other), Math.max(own, other)), nowNanos);
+            moveTo(middle(offset, own, other), nowNanos);
         } else {
-            guess(own, least, most, nowNanos);
+            guess(own, heard.getFirst(), nowNanos);
         }
+        mayBeAhead &= offset - earliest > SMALL_MICROS;
     }
 
     /**
      * Of two distant times after the log's, this takes the earlier, which can still be put right. Whether the earlier is
-     * before the log's would be no test: a slow answer makes a right clock seem so.
+     * before the log's would be no test: a slow answer makes a right clock seem so. But if the two were as far apart
+     * while the venue last ran, it takes the one that was right then.
      */
-    private void guess(long own, long least, long most, long nowNanos) {
+    private void guess(long own, Peer peer, long nowNanos) {
+        long least = peer.least;
         laterGuess = Math.max(own, least);
         long logged = loggedMicros.getAsLong() - nowNanos / 1000;
         long nearer = Math.abs(own - logged) <= Math.abs(least - logged) ? own : least;
-        offset = Math.max(own - most, least - own) > LARGE_MICROS ? nearer : laterGuess;
+        long ownSkew = skewMicros.getAsLong();
+        if (!isFarFrom(peer, own)) {
+            offset = laterGuess;
+        } else if (isFarFrom(peer, own - ownSkew + peer.skewMicros)) {
+            offset = nearer;
+        } else {
+            offset = Math.abs(ownSkew) < Math.abs(peer.skewMicros) ? own : least;
+        }
         footing = Footing.GUESSED;
     }
 
@@ -226,8 +255,12 @@ final class VenueClock {
         }
     }
 
-    private static long distance(long own, Peer peer) {
-        return Math.abs(own - peer.least);
+    private static boolean isFarFrom(Peer peer, long clock) {
+        return Math.max(clock - peer.most, peer.least - clock) > LARGE_MICROS;
+    }
+
+    private static long middle(long first, long second, long third) {
+        return Math.clamp(first, Math.min(second, third), Math.max(second, third));
     }
 
     private static String describe(long micros) {

@@ -66,7 +66,10 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
         relocations = new Relocations(host, leaders);
         store = new Store<>(host, SERVICE, new LogOptions(512, 512, 1), 0, null, this);
         clock = new VenueClock(
-                mesh, group.peers.stream().map(Group.Peer::link).toList(), () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
+                mesh,
+                group.peers.stream().map(Group.Peer::link).toList(),
+                () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
+                group::skewMicros);
         consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop, clock::bestMicros);
     }
 

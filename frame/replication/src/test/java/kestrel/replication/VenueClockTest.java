@@ -19,6 +19,7 @@ class VenueClockTest {
 
     private final World world = new World(1);
     private final Map<String, VenueClock> clocks = new HashMap<>();
+    private final Map<String, Long> skewMicros = new HashMap<>();
     private long loggedMicros;
 
     @ParameterizedTest
@@ -71,6 +72,48 @@ class VenueClockTest {
         expectError(HOUR.negated(), 1, "a", "b");
         start("c");
         expectError(Duration.ZERO, 1, "a", "b", "c");
+    }
+
+    /** Its readings of the others are then so vague that its own clock could be the middle one. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aFastClockBehindASlowLinkMovesNobodyElse(boolean restarts, boolean thirdIsAway) {
+        start("a", "b", "c");
+        if (thirdIsAway) {
+            world.host("c").kill();
+        }
+        world.host("a").jumpWallClock(Duration.ofMillis(300));
+        world.network().impair(world.host("a"), Duration.ofMillis(400), 1 << 30);
+        if (restarts) {
+            world.host("a").kill();
+            start("a");
+        }
+        expectError(Duration.ZERO, 10, "b");
+
+        world.network().impair(world.host("a"), Duration.ZERO, 1 << 30);
+        expectError(Duration.ZERO, 5, "b");
+        expectError(Duration.ZERO, 1, "a");
+    }
+
+    @Test
+    void twoMembersThatStartApartPassOverAClockThatWasAsSlowBefore() {
+        loggedMicros = world.trueWallMicros() - 12_000_000;
+        world.host("a").jumpWallClock(Duration.ofSeconds(-12));
+        skewMicros.put("a", -12_000_000L);
+        start("a", "b");
+
+        expectError(Duration.ZERO, 10, "a", "b");
+        assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() == 0);
+    }
+
+    @Test
+    void aClockThatWasOnceSlowDoesNotMakeAFastOneBelievable() {
+        loggedMicros = world.trueWallMicros();
+        skewMicros.put("a", -12_000_000L);
+        world.host("b").jumpWallClock(HOUR);
+        start("a", "b");
+
+        expectError(Duration.ZERO, 10, "a", "b");
     }
 
     @Test
@@ -162,7 +205,8 @@ class VenueClockTest {
                                 .filter(other -> !other.equals(name))
                                 .map(mesh::link)
                                 .toList(),
-                        () -> loggedMicros);
+                        () -> loggedMicros,
+                        () -> skewMicros.getOrDefault(name, 0L));
                 clocks.put(name, clock);
                 return nowNanos -> {
                     clock.step(nowNanos);

@@ -1,6 +1,5 @@
 package kestrel.simulator;
 
-import kestrel.simworld.SimDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -43,6 +42,7 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetIsolated;
 import kestrel.simworld.Host;
+import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -169,7 +169,9 @@ class GrowthTest {
     void theCopyThatAnEarlierTryLeftOnADiskOverrulesNobody(int firstDonor) {
         Market market = new Market(2);
         for (int terms = 0; terms < 4; terms++) {
-            market.cluster.holders(ServiceNames.funds(firstDonor)).forEach(one -> one.stop(false, Duration.ofMillis(100)));
+            market.cluster
+                    .holders(ServiceNames.funds(firstDonor))
+                    .forEach(one -> one.stop(false, Duration.ofMillis(100)));
             market.pass(2);
         }
         List<Machine> members = market.addPartition(firstDonor);
@@ -178,7 +180,8 @@ class GrowthTest {
         Machine reused = members.getFirst();
         SimDisk.Image leftover = reused.host.disk().image();
         market.pass(2);
-        market.operate(new AddPartition(1, 2, members.stream().map(one -> one.process.enrolment()).toList()));
+        market.operate(new AddPartition(
+                1, 2, members.stream().map(one -> one.process.enrolment()).toList()));
         market.within(5, () -> market.isAt(Split.Stage.DONE));
         market.depositForAll();
 

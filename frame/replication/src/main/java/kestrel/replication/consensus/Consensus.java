@@ -1,10 +1,10 @@
 package kestrel.replication.consensus;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,7 +58,12 @@ public final class Consensus {
      * election only while {@code couldServe}, or to pass its log on; it votes either way. {@code venueMicros} is the time that an
      * entry would get now.
      */
-    public Consensus(Group group, Store<?> store, Runnable beforeStepDown, BooleanSupplier couldServe, LongSupplier venueMicros) {
+    public Consensus(
+            Group group,
+            Store<?> store,
+            Runnable beforeStepDown,
+            BooleanSupplier couldServe,
+            LongSupplier venueMicros) {
         this.group = group;
         syncPace = new SyncPace(group.host, store.service());
         this.store = store;

@@ -157,7 +157,7 @@ public final class Group {
     }
 
     /** About how far this wall clock was ahead of the log's stamps, when a member was last out. */
-    long skewMicros() {
+    public long skewMicros() {
         return skewMicros;
     }
 

@@ -1,7 +1,7 @@
 package kestrel.replication.consensus;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
@@ -42,7 +42,11 @@ public final class PairLease {
         }
 
         Encoder write(Encoder out) {
-            return out.i64(wallMicros).signed(skewMicros).varint(commitMicros).varint(lastMicros).varint(quietMicros);
+            return out.i64(wallMicros)
+                    .signed(skewMicros)
+                    .varint(commitMicros)
+                    .varint(lastMicros)
+                    .varint(quietMicros);
         }
 
         static Times read(Decoder in) {
@@ -74,7 +78,8 @@ public final class PairLease {
     static boolean holds(Times one, Times other) {
         long commit = Math.max(one.commitMicros, other.commitMicros);
         return Stream.of(one, other)
-                .allMatch(clock -> isRecent(clock.quietMicros) && clock.agesOf(commit).anyMatch(PairLease::isRecent));
+                .allMatch(clock ->
+                        isRecent(clock.quietMicros) && clock.agesOf(commit).anyMatch(PairLease::isRecent));
     }
 
     private static boolean isRecent(long age) {

@@ -7,6 +7,7 @@ import java.util.function.ObjLongConsumer;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -32,6 +33,7 @@ final class LaneFollower implements Agent {
 
     private final Mesh mesh;
     private final Upstream lane;
+    private final Freshness freshness;
     private final ObjLongConsumer<LaneEvent> news;
     private final Set<TradeId> reversed = new HashSet<>();
     private List<String> ledgerTwins = List.of();
@@ -44,13 +46,15 @@ final class LaneFollower implements Agent {
     private int asked;
 
     /** {@code news} gets each change to a pair, and the taker's side of each reversal, with the venue's version after it. */
-    LaneFollower(Mesh mesh, Upstreams upstreams, List<String> laneTwins, ObjLongConsumer<LaneEvent> news) {
+    LaneFollower(
+            Mesh mesh, Leaders leaders, Upstreams upstreams, List<String> laneTwins, ObjLongConsumer<LaneEvent> news) {
         this.mesh = mesh;
         this.news = news;
         lane = upstreams.open(
                 new StreamSpec(ServiceNames.TRANSFERS, StreamSpec.WHOLE, PACE_NANOS, StreamSpec.TIP_NANOS),
                 laneTwins,
                 null);
+        freshness = new Freshness(lane, leaders);
     }
 
     void useTwins(List<String> ofLane, List<String> ofLedger) {
@@ -95,7 +99,7 @@ final class LaneFollower implements Agent {
             LaneEntry entry = LaneEntry.ofLane(lane.stamp(), lane.entry());
             entry.events().forEach(event -> take(event, entry.venueVersion()));
         }
-        if (!hasStarted() && lane.isCaughtUp()) {
+        if (!hasStarted() && lane.isCaughtUp() && freshness.check(nowNanos) != Freshness.NEVER) {
             startStamp = lane.watermark();
         }
         if (!hasStarted() || knowsAllReversals()) {

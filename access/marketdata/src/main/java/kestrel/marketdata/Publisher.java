@@ -85,10 +85,12 @@ final class Publisher implements Agent {
 
         ShardFollower follower;
         long usedNanos;
+        /** When the first of those that are joining came. */
+        long joinedNanos;
 
         Shard(int index) {
             this.index = index;
-            follower = new ShardFollower(mesh, upstreams, index, twins.get(index));
+            follower = new ShardFollower(mesh, leaders, upstreams, index, twins.get(index));
         }
 
         boolean isInUse() {
@@ -202,13 +204,13 @@ final class Publisher implements Agent {
             twins = new Wiring(mesh.spec(), venue).laneCopies(turn);
             shards.values().forEach(shard -> shard.follower.useTwins(twins.get(shard.index)));
             if (lane == null) {
-                lane = new LaneFollower(mesh, upstreams, twins.getLast(), this::onNews);
+                lane = new LaneFollower(mesh, leaders, upstreams, twins.getLast(), this::onNews);
                 laneDueNanos = nowNanos + LANE_PATIENCE_NANOS;
             }
             lane.useTwins(twins.getLast(), venue.placement().settlement());
         }
         tooLargeUntil.values().removeIf(untilNanos -> untilNanos <= nowNanos);
-        place();
+        place(nowNanos);
         expire(newQuestions, nowNanos, 0);
         long due = lane == null ? IDLE : lane.step(nowNanos);
         if (lane != null && lane.hasPlace() && !startedWithoutLane.isEmpty()) {
@@ -240,7 +242,7 @@ final class Publisher implements Agent {
         }
     }
 
-    private void place() {
+    private void place(long nowNanos) {
         // This thread may have its venue from a member that is behind, so what names another pair waits.
         newQuestions.removeIf(question -> {
             if (isTooLarge(question.pair)) {
@@ -262,6 +264,7 @@ final class Publisher implements Agent {
             if (shard != null) {
                 placed.put(feed, shard);
                 shard.feeds.add(feed);
+                shard.joinedNanos = shard.joining.isEmpty() ? nowNanos : shard.joinedNanos;
                 shard.joining.add(feed);
             }
             return shard != null;
@@ -374,7 +377,7 @@ final class Publisher implements Agent {
         }
         if (shard.follower.isLost()) {
             shard.follower.close();
-            shard.follower = new ShardFollower(mesh, upstreams, shard.index, twins.get(shard.index));
+            shard.follower = new ShardFollower(mesh, leaders, upstreams, shard.index, twins.get(shard.index));
             shard.starting.addAll(shard.feeds);
             shard.starting.removeAll(shard.joining);
         }
@@ -382,18 +385,21 @@ final class Publisher implements Agent {
         if (shard.starting.isEmpty() && shard.joining.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
             return due;
         }
-        if (shard.follower.isCurrent()) {
+        long freshNanos = shard.follower.checkFreshness(mesh.platform().nanos());
+        if (freshNanos != Freshness.NEVER) {
             Mirror mirror = shard.follower.mirror;
-            startFeeds(shard.starting, mirror, reversals.hasPlace(), nowNanos);
+            startFeeds(shard.starting, mirror, reversals, nowNanos);
             shard.questions.removeIf(question -> {
-                boolean ready = question.canBeAnswered(reversals, nowNanos);
+                boolean ready = freshNanos >= question.askedNanos && question.canBeAnswered(reversals, nowNanos);
                 if (ready) {
                     question.answerFrom(mirror, reversals);
                 }
                 return ready;
             });
             shard.news.removeIf(event -> publish(event, mirror));
-            startFeeds(shard.joining, mirror, reversals.hasPlace(), nowNanos);
+            if (freshNanos >= shard.joinedNanos) {
+                startFeeds(shard.joining, mirror, reversals, nowNanos);
+            }
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
@@ -411,8 +417,9 @@ final class Publisher implements Agent {
                 .orElse(IDLE);
     }
 
-    private void startFeeds(Set<Feed> feeds, Mirror mirror, boolean followsLane, long nowNanos) {
-        if (!followsLane && nowNanos < laneDueNanos) {
+    private void startFeeds(Set<Feed> feeds, Mirror mirror, LaneFollower reversals, long nowNanos) {
+        // A lane that began at a stalled twin's end first brings old news.
+        if (!reversals.hasStarted() && nowNanos < laneDueNanos) {
             return;
         }
         for (Feed feed : feeds) {
@@ -420,7 +427,7 @@ final class Publisher implements Agent {
             mirror.inAuction.add(mirror.market(feed.pair));
             queues.trim(placed.keySet(), maxQueuedBytes);
         }
-        if (!followsLane) {
+        if (!reversals.hasPlace()) {
             startedWithoutLane.addAll(feeds);
         }
         feeds.clear();

@@ -3,6 +3,7 @@ package kestrel.marketdata;
 import java.util.List;
 import kestrel.log.Cursor;
 import kestrel.matching.BookPage;
+import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -26,10 +27,12 @@ final class ShardFollower implements Agent {
 
     final Mirror mirror;
     private final Mesh mesh;
+    private final Leaders leaders;
     private final Upstreams upstreams;
     private final int shard;
     private List<String> twins;
     private @Nullable Upstream log;
+    private @Nullable Freshness freshness;
     private @Nullable BookPage page;
     private long pagePosition;
     private long pageStamp;
@@ -39,8 +42,9 @@ final class ShardFollower implements Agent {
     private long askNanos;
     private long progressNanos;
 
-    ShardFollower(Mesh mesh, Upstreams upstreams, int shard, List<String> twins) {
+    ShardFollower(Mesh mesh, Leaders leaders, Upstreams upstreams, int shard, List<String> twins) {
         this.mesh = mesh;
+        this.leaders = leaders;
         this.upstreams = upstreams;
         this.shard = shard;
         this.twins = twins;
@@ -48,9 +52,10 @@ final class ShardFollower implements Agent {
         progressNanos = mesh.platform().nanos();
     }
 
-    /** Whether the mirror has all that a live twin was last known to have published. */
-    boolean isCurrent() {
-        return mirror.isWhole() && log != null && log.hasLiveCopy() && !log.hasNext();
+    /** See {@link Freshness#check}. It is {@link Freshness#NEVER} while the mirror must not be read. */
+    long checkFreshness(long nowNanos) {
+        boolean isReadable = mirror.isWhole() && log != null && log.hasLiveCopy() && !log.hasNext();
+        return isReadable && freshness != null ? freshness.check(nowNanos) : Freshness.NEVER;
     }
 
     /** Whether the log no longer reaches back to the mirror, which must then be replaced. */
@@ -142,6 +147,7 @@ final class ShardFollower implements Agent {
             StreamSpec spec =
                     new StreamSpec(ServiceNames.shard(shard), StreamSpec.WHOLE, PACE_NANOS, StreamSpec.TIP_NANOS);
             log = upstreams.open(spec, twins, recent);
+            freshness = new Freshness(log, leaders);
         }
         pageStamp = answer.i64();
         page = BookPage.read(answer);

@@ -10,7 +10,6 @@ import kestrel.log.Snapshots;
 import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.SnapshotFetch;
 import kestrel.pipeline.mesh.Leaders;
-import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -107,12 +106,9 @@ public final class Inspector implements Agent {
         return mesh.lastRefusal();
     }
 
-    /** Has every funds leader commit a later stamp, even if it is idle. */
+    /** See {@link Leaders#demand}. */
     public void demand(long stamp) {
-        for (Link member : leaders.links()) {
-            member.begin(MessageType.DEMAND).i64(stamp);
-            member.send();
-        }
+        leaders.demand(stamp);
     }
 
     /** The cluster file's processes, with those that the funds log has added or moved. */

@@ -213,6 +213,14 @@ public final class Leaders {
         return members.keySet();
     }
 
+    /** Has every funds leader commit a later stamp, even if it is idle. */
+    public void demand(long stamp) {
+        for (Link member : links()) {
+            member.begin(MessageType.DEMAND).i64(stamp);
+            member.send();
+        }
+    }
+
     private Partition group(int number) {
         return number == ClusterSpec.ORDER ? Objects.requireNonNull(orderLog) : partitions[number];
     }

@@ -154,6 +154,11 @@ public final class Upstream {
         return copies.stream().anyMatch(copy -> copy.isServing() && copy.live);
     }
 
+    /** Whether every copy answers and is live, so that none can be beyond {@link #tip} unheard. */
+    public boolean hasAllCopiesLive() {
+        return copies.stream().allMatch(copy -> copy.isServing() && copy.live);
+    }
+
     /** Whether the next entry has been trimmed from every copy that can be reached. The stream keeps trying. */
     public boolean isTrimmed() {
         return isEnded(StreamEnd.TRIMMED);

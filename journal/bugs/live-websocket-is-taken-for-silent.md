@@ -12,11 +12,11 @@ Only a frame from the client counts as life, as before, so a dead client's timer
 **Not taken.** Counting the progress of TCP as life: a frozen program's kernel goes on acknowledging, and a proxy's buffers hide a reader's progress. Fragments on every stream: a hand-made client that works today may not join them.
 
 **A third way**, which another model tester showed: a long answer from before the first `cancel_on_disconnect` has no pings inside. The ping behind it is now marked, and the short limit of silence begins with its pong.
-If a client dies before that pong, its timer fires up to 30 s late, also if it has read the timer's reply. That is open. Tested by `aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer`.
+That [made a timer late](timer-behind-a-long-answer-fires-late.md). Tested by `aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer`.
 
 The tests check the pings, and that the socket is still read. That a short timer then stays unfired depends on the host's load, and was checked with the testers' scripts.
 
-**What remains.** 256 unanswered transfers still hold up a socket. A link must carry 32 KiB within the timeout. A client with 65,536 unanswered requests and 1,024 more is still not read.
+**What remains.** A link must carry 32 KiB within the timeout. A client with 65,536 unanswered requests and 1,024 more is still not read.
 
 **Cost.** One pong for each 32 KiB. A socket can hold 1,024 more operations, which count for its key's memory.
 

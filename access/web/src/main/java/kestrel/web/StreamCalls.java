@@ -23,11 +23,15 @@ final class StreamCalls {
     /** Its futures, and its place in the client. */
     private static final int CALL_BYTES = 640;
 
+    private static final long STUCK_NANOS = Limits.LEAST_SILENCE_NANOS / 4;
+
     /** The two that send a message return its size. */
     interface Owner {
         int reply(Operation operation, Fields fields, Calls.Body body);
 
         int fail(Fields fields, HttpError error);
+
+        void onTimerChanged();
 
         void awaitEndOfTurn();
     }
@@ -45,6 +49,8 @@ final class StreamCalls {
     private final Owner owner;
     private final Map<ReadTurns.Question, Line> lines = new LinkedHashMap<>(0);
     private final ArrayDeque<Reply> replies = new ArrayDeque<>(1);
+    /** A client that has had one of these may count on its timer, so they wait until its silence is held to the timer's limit. */
+    private final ArrayDeque<Reply> confirmations = new ArrayDeque<>(0);
     /** By partition, those that are open, and not put off by funds. */
     private final Map<Integer, Integer> lists = new HashMap<>(0);
 
@@ -57,6 +63,8 @@ final class StreamCalls {
     private int open;
     /** Transfers and timers' calls. */
     private int openWithEffect;
+    /** When the last of those was started, renewals aside. */
+    private long startedNanos;
 
     private int unstarted;
     /** Those that took their answers' memory at their start. */
@@ -85,13 +93,12 @@ final class StreamCalls {
         return fieldBytes + queuedBytes + (long) CALL_BYTES * (open + lines.size());
     }
 
-    /** Returns false if it must wait, and with it all that follows. */
-    boolean offer(Operation operation, Fields fields) {
+    /** Returns false if it must wait, and with it all that follows. {@code stopsReading} is whether the socket is then not read. */
+    boolean offer(Operation operation, Fields fields, boolean stopsReading) {
         usesTimers |= operation.isOfTimer();
         hasAskedForGuard |= operation == Operation.CANCEL_ON_DISCONNECT;
         if (!operation.onlyReads()) {
-            return (operation == Operation.RENEW_TIMER ? hasRoomForRenewal() : openWithEffect < Limits.OPEN_CALLS)
-                    && start(operation, fields);
+            return operation == Operation.RENEW_TIMER ? hasRoomForRenewal() && start(operation, fields) : offerWithEffect(operation, fields, stopsReading);
         }
         if (queued.isEmpty() && hasPlaceForRead() && start(operation, fields)) {
             return true;
@@ -104,6 +111,18 @@ final class StreamCalls {
         if (usesTimers) {
             // To stop reading would hide the pongs and renewals that come behind it.
             throw HttpError.of(Reason.OVERLOADED, "the socket has too many reads waiting");
+        }
+        return false;
+    }
+
+    private boolean offerWithEffect(Operation operation, Fields fields, boolean stopsReading) {
+        if (openWithEffect < Limits.OPEN_CALLS) {
+            startedNanos = shift.nanos();
+            return start(operation, fields);
+        }
+        // Calls that keep moving let the socket be read again in time for its timers.
+        if (usesTimers && stopsReading && shift.nanos() - startedNanos > STUCK_NANOS) {
+            throw HttpError.of(Reason.OVERLOADED, "the socket has too many transfers and timers' calls waiting");
         }
         return false;
     }
@@ -174,9 +193,23 @@ final class StreamCalls {
         }
     }
 
+    void releaseConfirmations() {
+        while (!confirmations.isEmpty()) {
+            replies.addFirst(confirmations.removeLast());
+            owner.awaitEndOfTurn();
+        }
+    }
+
     void writeReplies() {
         for (int bytes = 0; bytes < REPLY_BYTES_PER_TURN && socket.isOpen() && !replies.isEmpty(); ) {
             Reply next = replies.removeFirst();
+            if (next.operation.changesTimer()) {
+                owner.onTimerChanged();
+            }
+            if (next.operation == Operation.CANCEL_ON_DISCONNECT && socket.hasUnreadLongMessage()) {
+                confirmations.add(next);
+                continue;
+            }
             try {
                 bytes += next.write.getAsInt();
             } finally {
@@ -199,6 +232,8 @@ final class StreamCalls {
     void close() {
         queued.clear();
         List.copyOf(lines.values()).forEach(Line::leave);
+        replies.addAll(confirmations);
+        confirmations.clear();
         // Not now, since this may be inside another socket's turn.
         while (!replies.isEmpty()) {
             Reply unwritten = replies.removeFirst();

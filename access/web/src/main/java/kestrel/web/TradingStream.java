@@ -152,6 +152,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
+    public void onLongMessagesRead() {
+        calls.releaseConfirmations();
+    }
+
+    @Override
     public void onWritable() {
         calls.startReads();
     }
@@ -159,6 +164,9 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     @Override
     public void check() {
         calls.refuseOldReads();
+        if (backlog.isFull()) {
+            awaitEndOfTurn();
+        }
     }
 
     @Override
@@ -298,7 +306,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
             Operation operation = Operation.named(fields.text(Field.OP));
             fields.check(operation.required, operation.optional | ENVELOPE);
             isRequest = operation.isRequest();
-            return isRequest ? offer(operation, fields) : calls.offer(operation, fields);
+            return isRequest ? offer(operation, fields) : calls.offer(operation, fields, backlog.isFull());
         } catch (HttpError | ClientException e) {
             HttpError error = HttpError.of(e);
             if (isRequest && error.isRejection()) {
@@ -329,10 +337,12 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
+    public void onTimerChanged() {
+        proxy.onHeard(socket.limitSilence(proxy.shortestTimeoutNanos()));
+    }
+
+    @Override
     public int reply(Operation operation, Fields fields, Calls.Body body) {
-        if (operation.changesTimer()) {
-            proxy.onHeard(socket.limitSilence(proxy.shortestTimeoutNanos()));
-        }
         sendReports();
         Json out = startReply("reply", fields).word("op", operation);
         body.accept(shift.markets(), out);

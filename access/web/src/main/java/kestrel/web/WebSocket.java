@@ -59,6 +59,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         /** The peer has read all that was sent before this question. See {@link WebSocket#ask}. */
         default void onAnswer(long question) {}
 
+        /** See {@link WebSocket#hasUnreadLongMessage}, which has just become false. */
+        default void onLongMessagesRead() {}
+
         /** The peer has taken enough of what was sent for more to follow. */
         default void onWritable() {}
 
@@ -120,10 +123,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private long heardNanos;
     private long pingedNanos;
     private long unpingedBytes;
-    /** How many long messages have gone with no ping inside, and how many of them the peer is known to have read. */
+    /** How many long messages have gone with no ping inside. */
     private int unsplitSent;
 
-    private int unsplitRead;
+    /** Of those that the peer may have yet to read. */
+    private long unsplitBytes;
+
     private long fragmentBytes;
     private long streamBytes;
     private boolean flushDue;
@@ -248,9 +253,14 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         return allowedSilenceNanos();
     }
 
-    /** A peer that is still reading a long message from before its timer has no ping to answer, and has not had the timer's reply. */
+    /** Whether the peer may still be reading one from before its timer. Its silence is then not yet held to the timer's limit. */
+    boolean hasUnreadLongMessage() {
+        return unsplitBytes > 0;
+    }
+
+    /** Such a message has no pings inside, so the peer gets as long as it would have had for them all. */
     private long allowedSilenceNanos() {
-        return unsplitRead == unsplitSent ? silenceNanos : Limits.SILENCE_NANOS;
+        return Math.min(silenceNanos * (1 + Math.ceilDiv(unsplitBytes, Limits.UNPINGED_BYTES)), Limits.SILENCE_NANOS);
     }
 
     /** Later pings carry the number too, since a peer need answer only the latest. */
@@ -366,7 +376,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private PingWebSocketFrame nextPing() {
         unpingedBytes = 0;
-        if (unsplitRead != unsplitSent) {
+        if (hasUnreadLongMessage()) {
             return new PingWebSocketFrame(Unpooled.buffer(Long.BYTES + Integer.BYTES)
                     .writeLong(question)
                     .writeInt(unsplitSent));
@@ -391,6 +401,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
         if (unpingedBytes > Limits.UNPINGED_BYTES) {
             unsplitSent++;
+            unsplitBytes += unpingedBytes;
             queue(nextPing());
         }
     }
@@ -401,8 +412,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 ByteBuf echo = pong.content();
                 boolean countsUnsplit = echo.readableBytes() == Long.BYTES + Integer.BYTES;
                 if (countsUnsplit && echo.getInt(echo.readerIndex() + Long.BYTES) == unsplitSent) {
-                    unsplitRead = unsplitSent;
+                    unsplitBytes = 0;
                     served.onHeard(allowedSilenceNanos());
+                    served.onLongMessagesRead();
                 }
                 if (countsUnsplit || echo.readableBytes() == Long.BYTES) {
                     served.onAnswer(echo.readLong());

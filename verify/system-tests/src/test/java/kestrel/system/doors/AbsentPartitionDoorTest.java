@@ -43,6 +43,28 @@ class AbsentPartitionDoorTest {
     }
 
     @Test
+    void aStreamWithATimerIsStillReadHoweverManyOfItsTransfersWait() throws InterruptedException {
+        try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
+                WebClient web = venue.web(0, venue.folder().operator())) {
+            venue.fund(2);
+            WebClient.Socket stream = web.stream("accounts=none");
+            stream.send("{'op':'cancel_on_disconnect','account':2,'timeout_ms':60000}");
+            stream.next("reply");
+            venue.cluster().processes().stop(List.of("funds-3", "funds-4", "funds-5"));
+
+            for (int i = 0; i < 4; i++) {
+                stream.send(IntStream.range(400 * i, 400 * (i + 1))
+                        .mapToObj(each -> "{'op':'deposit','account':3,'asset':'USD','amount':'1','reference':'r" + each + "'}")
+                        .collect(joining(",", "[", "]")));
+            }
+
+            // The first ones end only when their time has run out.
+            assertHas(stream.next("error"), "{'status':503,'error':'overloaded'}");
+            stream.abort();
+        }
+    }
+
+    @Test
     void theListingIsGivenWithoutTheFirstPartition() throws InterruptedException {
         try (TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
                 WebClient web = venue.web(0, venue.folder().trader())) {

@@ -1,5 +1,6 @@
 package kestrel.system.doors;
 
+import java.io.IOException;
 import static kestrel.system.doors.Jsons.assertAll;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -313,12 +314,7 @@ class WebTradingTest {
 
     @Test
     void aStreamIsNotTakenForSilentWhileItReadsALongAnswerFromBeforeItsTimer() throws InterruptedException {
-        Socket stream = web.stream("accounts=none");
-        stream.sendAndTurnDeaf("{'op':'key'}");
-        stream.send("{'op':'key','id':'" + "x".repeat(40_000) + "'}");
-        // Once funds has decided a later request, that answer has been written.
-        stream.send(op("new", order(maker, 1, "sell", "10", "1", pair, ",'valid_until':1")));
-        TestVenue.await(() -> status(maker, 1).body().has("reason"));
+        Socket stream = deafBeforeLongAnswers(20);
 
         stream.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':1000}");
         Thread.sleep(3000);
@@ -327,6 +323,45 @@ class WebTradingTest {
 
         status(maker, 2).is(200, "{'reason':'not_received'}");
         stream.abort();
+    }
+
+    @Test
+    void aTimerIsConfirmedOnlyOnceTheLongAnswersBeforeItHaveBeenRead() throws IOException {
+        try (UnansweringSocket stream = new UnansweringSocket(venue, venue.folder().trader())) {
+            stream.send("{'op':'key','id':'" + "x".repeat(40_000) + "'}");
+            stream.readThrough("\"op\":\"key\"");
+
+            stream.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':1000}");
+
+            assertThat(stream.readThrough("too_slow")).doesNotContain("cancel_on_disconnect");
+        }
+    }
+
+    @Test
+    void aStreamThatReadsOnGetsThatConfirmation() throws InterruptedException {
+        Socket stream = deafBeforeLongAnswers(1);
+        stream.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':60000}");
+        // It waits for the timer's start.
+        stream.send(op("new", order(maker, 2, "sell", "10", "1", pair, ",'valid_until':1")));
+        TestVenue.await(() -> status(maker, 2).body().has("reason"));
+
+        stream.listenAgain();
+
+        assertHas(stream.next("reply"), "{'op':'key'}");
+        assertHas(stream.next("reply"), "{'op':'cancel_on_disconnect'}");
+        stream.abort();
+    }
+
+    private Socket deafBeforeLongAnswers(int count) throws InterruptedException {
+        Socket stream = web.stream("accounts=none");
+        stream.sendAndTurnDeaf("{'op':'key'}");
+        for (int i = 0; i < count; i++) {
+            stream.send("{'op':'key','id':'" + "x".repeat(40_000) + "'}");
+        }
+        // Once funds has decided a later request, those answers are on their way.
+        stream.send(op("new", order(maker, 1, "sell", "10", "1", pair, ",'valid_until':1")));
+        TestVenue.await(() -> status(maker, 1).body().has("reason"));
+        return stream;
     }
 
     @Test

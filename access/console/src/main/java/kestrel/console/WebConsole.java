@@ -1,5 +1,6 @@
 package kestrel.console;
 
+import kestrel.protocol.Sites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -57,9 +58,9 @@ public final class WebConsole {
     private void serveOutline(Exchange exchange) {
         exchange.ask(0, watcher::look, round -> {
             Venue venue = watcher.venue().orElseThrow(HttpError::outOfTouch);
-            Key key = exchange.keyAmong(venue.keys())
-                    .filter(shown -> shown.access().includes(Key.Access.OPERATE))
-                    .orElseThrow(HttpError::outOfTouch);
+            // A member with no leader may lack a new key. A standby gets one within moments.
+            Key key = exchange.keyAmong(venue.keys(), Key.Access.OPERATE)
+                    .orElseThrow(() -> venue.sites().stage() == Sites.Stage.FOLLOWING ? HttpError.badKey() : HttpError.outOfTouch());
             Picture picture = new Picture(round, venue, key, doors.site()::url);
             if (!picture.explainsMissingLease()) {
                 throw HttpError.outOfTouch();

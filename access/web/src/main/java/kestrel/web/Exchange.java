@@ -90,7 +90,11 @@ public final class Exchange {
 
     /** Throws a 403 unless the caller's key has this access, to whichever accounts. */
     public void require(Key.Access access) {
-        if (!login().key().access().includes(access)) {
+        require(login().key(), access);
+    }
+
+    private static void require(Key key, Key.Access access) {
+        if (!key.access().includes(access)) {
             throw HttpError.of(Reason.FORBIDDEN, "this needs a key that may " + Words.of(access));
         }
     }
@@ -183,12 +187,18 @@ public final class Exchange {
         return answered;
     }
 
-    /** For an open route: the one of these that the caller shows, with its secret. */
-    public Optional<Key> keyAmong(List<Key> keys) {
+    /**
+     * For an open route: the one of these that the caller names. Throws a 401 if it is revoked or the secret is wrong, and a 403
+     * unless it has this access. Later news of the keys could change neither.
+     */
+    public Optional<Key> keyAmong(List<Key> keys, Key.Access access) {
         String[] shown = shownKey();
-        return keys.stream()
-                .filter(key -> shown.length == 2 && key.id().equals(shown[0]) && key.matches(shown[1]))
-                .findFirst();
+        Optional<Key> named = keys.stream().filter(key -> key.id().equals(shown[0])).findFirst();
+        if (shown.length < 2 || (named.isPresent() && !named.get().matches(shown[1]))) {
+            throw HttpError.badKey();
+        }
+        named.ifPresent(key -> require(key, access));
+        return named;
     }
 
     private String[] shownKey() {

@@ -34,7 +34,7 @@ public final class HttpError extends RuntimeException {
         return new HttpError(409, code, message, generation);
     }
 
-    static HttpError badKey() {
+    public static HttpError badKey() {
         return new HttpError(401, "bad_key", "send a valid key as 'Authorization: Bearer ID:SECRET'");
     }
 

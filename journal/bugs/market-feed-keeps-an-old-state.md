@@ -7,4 +7,4 @@
 | After a shard's outage, a new subscriber got a depth with `halted`, and then old news with `open` | News waited for the shard after its last subscriber had left, and later news was not queued | A feed gets its first depth after the news that waits |
 | With the transfer lane cut from funds but not from the gateways, depths stayed `open` | The lane counted as current, and its last news then outranked the venue | The later version of the two counts. Feeds are told a state of which no news has come 2 s after the venue changed |
 
-**Test.** `MarketDataTest.newsThatWaitedForAShardDoesNotFollowALaterDepth`. The second needs a cut between hosts, and was checked only with the tester's script.
+**Test.** `MarketDataTest.newsThatWaitedForAShardDoesNotFollowALaterDepth`. The second was checked with the tester's script, and [has a test since](changes-put-off-a-feeds-state.md).

@@ -123,6 +123,7 @@ final class Publisher implements Agent {
     private long version = -1;
     private long laneDueNanos;
     private long statesDueNanos = IDLE;
+    private boolean hasNewsInWait;
     private @Nullable LaneFollower lane;
 
     Publisher(
@@ -197,7 +198,9 @@ final class Publisher implements Agent {
         }
         if (venue != null && venue.version() != version) {
             version = venue.version();
-            if (!pairs.equals(venue.listing().pairs())) {
+            // Further changes must not keep putting off the wait for a lane that is silent.
+            if (!pairs.equals(venue.listing().pairs()) && (statesDueNanos == IDLE || hasNewsInWait)) {
+                hasNewsInWait = false;
                 statesDueNanos = nowNanos + LANE_PATIENCE_NANOS;
             }
             pairs = venue.listing().pairs();
@@ -324,6 +327,7 @@ final class Publisher implements Agent {
                 : ((Notice.PairChanged) event).pair().id();
         if (event instanceof Notice.PairChanged changed) {
             announced.put(pair, new Announced(changed.pair(), venueVersion));
+            hasNewsInWait = true;
         }
         Shard shard = pair < pairs.size() ? shards.get(pairs.get(pair).shard()) : null;
         if (shard != null && !shard.feeds.isEmpty()) {

@@ -195,6 +195,28 @@ class MarketDataTest {
     }
 
     @Test
+    @Tag(LANE_APART)
+    void aFeedWithoutTheTransferLaneIsToldOfAHaltThoughPairsKeepChanging() throws Exception {
+        MarketData data = gateways.getFirst();
+        recentTrades(data);
+        Semaphore woken = new Semaphore(0);
+        Feed feed = data.subscribe(0, woken::release);
+        assertThat(next(feed, woken)).isInstanceOf(Depth.class);
+        List<String> ofLane = client.venue().placement().twins().get(LISTING.transferLane());
+        ofLane.forEach(twin -> Objects.requireNonNull(nodes.remove(twin)).close());
+
+        client.operate(new SetPairState(0, PairState.HALTED));
+        Item told = null;
+        for (int change = 0; change < 300 && told == null; change++) {
+            client.operate(new SetPairState(1, change % 2 == 0 ? PairState.HALTED : PairState.OPEN));
+            Thread.sleep(100);
+            told = feed.poll();
+        }
+
+        assertThat(told).isInstanceOfSatisfying(AuctionNews.class, news -> assertThat(news.state()).isEqualTo(PairState.HALTED));
+    }
+
+    @Test
     void recentTradesAndTheBooksTimeOutlastARestartOfBothTwins() throws Exception {
         trade(2_000);
         client.drain();

@@ -340,12 +340,11 @@ final class FundsLeader implements Leadership {
     }
 
     private void limited(Throttle.Kind kind, Caller caller, Envelope sender, long callId, Runnable read) {
-        if (sender.isRevoked()) {
-            outbox.fail(caller, callId, Reason.FORBIDDEN);
-        } else if (throttles.of(sender).admits(kind)) {
+        Reason obstacle = sender.isRevoked() ? Reason.FORBIDDEN : readQueues.charge(caller, callId, throttles.of(sender), kind, 0);
+        if (obstacle == null) {
             read.run();
         } else {
-            outbox.fail(caller, callId, Reason.RATE_LIMITED);
+            outbox.fail(caller, callId, obstacle);
         }
     }
 

@@ -15,6 +15,8 @@ public final class Throttle {
         CALL(1),
         /** Of a request that was lost. It never acts, but its rejection is remembered, which takes room. */
         RETRY(3),
+        /** Of a read that was put off, whose first copy has counted as a call. */
+        READ_AGAIN(1),
         /** Gateways ask these for each new stream and each listing, which must not use up the key's own calls. */
         PAUSES(16);
 

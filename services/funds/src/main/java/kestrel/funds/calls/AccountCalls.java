@@ -52,7 +52,7 @@ public final class AccountCalls {
     }
 
     public void submit(Caller caller, Envelope sender, Throttle throttle, AccountCall call) {
-        Reason obstacle = obstacle(sender, throttle, call);
+        Reason obstacle = obstacle(caller, sender, throttle, call);
         if (obstacle != null) {
             outbox.fail(caller, call.callId(), obstacle);
             return;
@@ -68,20 +68,18 @@ public final class AccountCalls {
                         barriers.current().waitToRead(read.account(), read.pair()),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
-            case AccountCall.ReadFills read -> allowSearch(caller, throttle, call, read.limit());
-            case AccountCall.ReadClosedOrders read -> allowSearch(caller, throttle, call, read.limit());
+            case AccountCall.ReadFills _, AccountCall.ReadClosedOrders _ -> allowSearch(caller, call);
         }
     }
 
-    private void allowSearch(Caller caller, Throttle throttle, AccountCall call, int rows) {
-        throttle.chargeRows(Throttle.Kind.CALL, rows);
+    private void allowSearch(Caller caller, AccountCall call) {
         reads.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> {
             context.requestWatermark();
             return new AccountReply.FillsAllowed(call, context.stampFloor());
         });
     }
 
-    private @Nullable Reason obstacle(Envelope sender, Throttle throttle, AccountCall call) {
+    private @Nullable Reason obstacle(Caller caller, Envelope sender, Throttle throttle, AccountCall call) {
         boolean timer = call instanceof AccountCall.Timer;
         if (!sender.allows(timer ? Key.Access.TRADE : Key.Access.READ, call.account())) {
             return Reason.FORBIDDEN;
@@ -96,7 +94,12 @@ public final class AccountCalls {
         }
         // A resend is free, and its answer needs this read.
         boolean isFree = timer || (call instanceof AccountCall.ReadFate read && read.ofRepeat());
-        return isFree || throttle.admits(Throttle.Kind.CALL) ? null : Reason.RATE_LIMITED;
+        int searchedRows = switch (call) {
+            case AccountCall.ReadFills read -> read.limit();
+            case AccountCall.ReadClosedOrders read -> read.limit();
+            default -> 0;
+        };
+        return isFree ? null : reads.charge(caller, call.callId(), throttle, Throttle.Kind.CALL, searchedRows);
     }
 
     /** Reads the orders at one moment, and gives a part each time that it is asked. Only the last is returned. */

@@ -1,5 +1,7 @@
 package kestrel.funds.calls;
 
+import kestrel.protocol.funds.AccountReply;
+import kestrel.funds.Throttle;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,6 +63,7 @@ public final class ReadQueues {
     private final Waiters waiters;
     private final Long2ObjectHashMap<KeyReads> keys = new Long2ObjectHashMap<>();
     private final Map<Place, Connection> connections = new HashMap<>();
+    private final PaidReads paid = new PaidReads();
     private int reads;
 
     public ReadQueues(FundsState state, LeaderContext context, Outbox outbox, Waiters waiters) {
@@ -68,6 +71,11 @@ public final class ReadQueues {
         this.context = context;
         this.outbox = outbox;
         this.waiters = waiters;
+    }
+
+    /** Counts a call and its rows towards the key's rate, unless an earlier copy has counted. Returns why it is refused, if it is. */
+    public @Nullable Reason charge(Caller caller, long callId, Throttle throttle, Throttle.Kind kind, int rows) {
+        return paid.charge(caller, callId, throttle, kind, rows);
     }
 
     /** Where in the shards' logs an answer that is made now is true. */
@@ -208,6 +216,10 @@ public final class ReadQueues {
             key.count--;
             if (--connection.reads == 0) {
                 connections.remove(place);
+            }
+            // The gateway may yet put off a search that is allowed here.
+            if (reply instanceof AccountReply.FillsAllowed || (reply instanceof Reply.Failed failed && failed.reason() == Reason.RESULTS_PENDING)) {
+                paid.keep(caller, callId);
             }
             if (reply != null) {
                 outbox.reply(caller, reply);

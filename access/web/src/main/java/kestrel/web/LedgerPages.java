@@ -53,12 +53,8 @@ final class LedgerPages {
     CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets) {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
-        return search(
-                        Kind.CURRENT,
-                        key,
-                        () -> ledger.settledPage(search)
-                                .flatMap(page ->
-                                        page.next() == Page.END ? ledger.currentPage(search) : Optional.of(page)))
+        return search(Kind.SETTLED, key, () -> ledger.settledPage(search))
+                .thenCompose(page -> page.next() == Page.END ? search(Kind.CURRENT, key, () -> ledger.currentPage(search)) : CompletableFuture.completedFuture(page))
                 .thenApply(page -> new PostTrade(
                         key, page, from.after(page), cluster.secret().get().signing()));
     }

@@ -59,7 +59,7 @@ class DoorMemoryTest {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<AutoCloseable> opened = new ArrayList<>();
     private final CompletableFuture<Boolean> slowWorkStarted = new CompletableFuture<>();
-    private final StuckLedger ledger = new StuckLedger();
+    private StuckLedger ledger = new StuckLedger();
     private Address address = new Address("127.0.0.1", 1);
     private int lastOrder;
     private volatile Consumer<Consumer<Boolean>> confirmVenue = answer -> answer.accept(true);
@@ -77,6 +77,7 @@ class DoorMemoryTest {
             while (!opened.isEmpty()) {
                 opened.removeLast().close();
             }
+            ledger = new StuckLedger();
         }
     }
 
@@ -243,6 +244,21 @@ class DoorMemoryTest {
     }
 
     @Test
+    void pollsThatWaitAtTheLedgersEndKeepNobodyFromASettledPage() throws IOException, InterruptedException {
+        openDoor(1024 * MIB);
+        WebClient.Socket stream = web(reader).stream("accounts=none");
+        try {
+            stream.send(Collections.nCopies(4, "{'op':'ledger'}").toString());
+            ledger.started.acquire(4);
+            ledger.next = 1;
+
+            web(reader).get("/v1/ledger").is(200, "{'more':true}");
+        } finally {
+            ledger.over.complete(true);
+        }
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\nHost: h\r\n" + key + "\r\n")) {
@@ -349,12 +365,13 @@ class DoorMemoryTest {
 
     /** As while a shard is down. */
     private static final class StuckLedger implements LedgerSource {
+        volatile long next = Page.END;
         final Semaphore started = new Semaphore(0);
         final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
         @Override
         public Optional<Page> settledPage(Search search) {
-            return Optional.of(new Page(List.of(), Map.of(), Page.END, 0, Set.of()));
+            return Optional.of(new Page(List.of(), Map.of(), next, 0, Set.of()));
         }
 
         @Override

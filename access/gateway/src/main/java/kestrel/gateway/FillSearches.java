@@ -23,6 +23,7 @@ final class FillSearches {
     private static final int MAX_RUNNING = 8;
 
     private static final int MAX_FOR_ONE_KEY = 2;
+    private static final int TWINS = 2;
     private static final int MAX_WAITING = 1 << 14;
     private static final long PATIENCE_NANOS = 5_000_000_000L;
 
@@ -33,6 +34,8 @@ final class FillSearches {
         final long throughStamp;
         /** For its start, and then for its end. */
         long deadlineNanos = nowNanos + PATIENCE_NANOS;
+
+        int twin;
 
         Asked(String keyId, AccountReply.FillsAllowed allowed, Consumer<Reply> answer) {
             this.keyId = keyId;
@@ -53,7 +56,9 @@ final class FillSearches {
 
     private int waitingCount;
     private boolean isGivingTurns;
-    private int failures;
+    /** Which of settlement's twins a new search asks first. */
+    private int firstTwin;
+
     private long nowNanos;
 
     FillSearches(Backend backend) {
@@ -121,11 +126,12 @@ final class FillSearches {
         if (search.call instanceof AccountCall.ReadClosedOrders read) {
             new ClosedOrderMerge(backend, read, search.throughStamp, reply -> end(search, reply)).start();
         } else {
-            searchLedger(search, (AccountCall.ReadFills) search.call, search.throughStamp);
+            search.twin = firstTwin;
+            searchLedger(search, (AccountCall.ReadFills) search.call, TWINS);
         }
     }
 
-    private void searchLedger(Asked search, AccountCall.ReadFills call, long throughStamp) {
+    private void searchLedger(Asked search, AccountCall.ReadFills call, int twinsLeft) {
         // One more than was asked for tells whether there are more.
         backend.searchLedger(
                 Search.latest(
@@ -133,22 +139,39 @@ final class FillSearches {
                         call.limit() + 1,
                         call.from().stamp(),
                         call.from().skipped(),
-                        throughStamp + 1),
-                failures,
-                page -> end(search, page == null ? null : fills(call, page)));
+                        search.throughStamp + 1),
+                search.twin,
+                page -> {
+                    if (page != null) {
+                        firstTwin = running.contains(search) ? search.twin : firstTwin;
+                        end(search, fills(call, page));
+                    } else if (twinsLeft > 1 && running.contains(search)) {
+                        search.twin = other(search.twin);
+                        searchLedger(search, call, twinsLeft - 1);
+                    } else {
+                        end(search, null);
+                    }
+                });
+    }
+
+    private static int other(int twin) {
+        return (twin + 1) % TWINS;
     }
 
     void step(long nanos) {
         nowNanos = nanos;
         while (!running.isEmpty() && nanos > running.getFirst().deadlineNanos) {
-            end(running.getFirst(), null);
+            Asked late = running.getFirst();
+            if (late.call instanceof AccountCall.ReadFills) {
+                firstTwin = other(late.twin);
+            }
+            end(late, null);
         }
     }
 
     private void end(Asked search, @Nullable Reply reply) {
         if (running.remove(search)) {
             if (reply == null) {
-                failures++;
                 search.fail();
             } else {
                 search.answer.accept(reply);

@@ -43,6 +43,7 @@ final class FakeBackend implements Backend {
 
     final List<Consumer<@Nullable Page>> heldSearches = new ArrayList<>();
     boolean holdsSearches;
+    int stalledLedgerTwin = -1;
     boolean reportsHeld;
     long unsentBytes;
     int fullPartition = -1;
@@ -149,7 +150,7 @@ final class FakeBackend implements Backend {
     @Override
     public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
         if (holdsSearches) {
-            heldSearches.add(page);
+            heldSearches.add(failures % 2 == stalledLedgerTwin ? _ -> page.accept(null) : page);
         } else {
             page.accept(null);
         }

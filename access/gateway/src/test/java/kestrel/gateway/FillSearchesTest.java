@@ -15,6 +15,8 @@ import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
 
 class FillSearchesTest {
+    private static final Page EMPTY = new Page(List.of(), Map.of(), Page.END, 0, Set.of());
+
     private final FakeBackend backend = new FakeBackend(new FakeVenue());
     private final FillSearches searches = new FillSearches(backend);
     private final List<Reply> replies = new ArrayList<>();
@@ -30,9 +32,7 @@ class FillSearchesTest {
     void callsThatFundsHasChargedForWaitTheirTurnAndHoldUpNoOtherKey() {
         ask("light", 999);
 
-        while (!backend.heldSearches.isEmpty()) {
-            backend.heldSearches.removeFirst().accept(new Page(List.of(), Map.of(), Page.END, 0, Set.of()));
-        }
+        answerAll();
 
         assertThat(replies).hasSize(251).hasOnlyElementsOfType(AccountReply.Fills.class);
         assertThat(replies.subList(0, 3)).contains(new AccountReply.Fills(999, List.of(), null));
@@ -46,6 +46,33 @@ class FillSearchesTest {
                 .hasSize(250)
                 .allMatch(reply -> reply instanceof Reply.Failed failed && failed.reason() == Reason.RESULTS_PENDING);
         assertThat(backend.heldSearches).hasSize(2);
+    }
+
+    @Test
+    void oneStalledTwinFailsNone() {
+        backend.stalledLedgerTwin = 0;
+
+        answerAll();
+
+        assertThat(replies).hasSize(250).hasOnlyElementsOfType(AccountReply.Fills.class);
+    }
+
+    @Test
+    void twoThatASilentTwinHasFailedTogetherLeaveItForTheOther() {
+        searches.step(6_000_000_000L);
+        backend.heldSearches.clear();
+        backend.stalledLedgerTwin = 0;
+
+        ask("busy", 999);
+        backend.heldSearches.removeFirst().accept(EMPTY);
+
+        assertThat(replies.getLast()).isInstanceOf(AccountReply.Fills.class);
+    }
+
+    private void answerAll() {
+        while (!backend.heldSearches.isEmpty()) {
+            backend.heldSearches.removeFirst().accept(EMPTY);
+        }
     }
 
     private void ask(String keyId, long id) {

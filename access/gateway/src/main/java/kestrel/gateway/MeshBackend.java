@@ -39,6 +39,9 @@ final class MeshBackend implements Backend {
     /** A stream that is behind its copies and brings nothing for this long is not getting its requests through. */
     private static final long STUCK_NANOS = 150_000_000;
 
+    /** After an outage, a stream counts as reached again once it is no further behind its copies than this. */
+    private static final long RECENT_NANOS = 200_000_000;
+
     private static final int GATEWAYS_ASKED = 3;
 
     private final Mesh mesh;
@@ -281,6 +284,10 @@ final class MeshBackend implements Backend {
         private boolean reachable;
         private long checkedPosition;
         private long movedNanos;
+        /** Where the copies ended at {@link #goalNanos}. */
+        private long goal = Long.MAX_VALUE;
+
+        private long goalNanos;
         private long takenStamp;
         private long knownStamp;
         private boolean atEntry;
@@ -320,7 +327,14 @@ final class MeshBackend implements Backend {
                 checkedPosition = upstream.position();
                 movedNanos = watchedNanos;
             }
-            reachable = answers && upstream.hasLiveCopy() && watchedNanos - movedNanos < STUCK_NANOS;
+            // A client that came back sooner would wait for all that the gateway has missed.
+            boolean isRecent = upstream.isCaughtUp() || upstream.position() >= goal;
+            boolean flows = answers && upstream.hasLiveCopy() && watchedNanos - movedNanos < STUCK_NANOS;
+            reachable = flows && (reachable || isRecent);
+            if (!flows || watchedNanos - goalNanos >= RECENT_NANOS) {
+                goal = flows ? upstream.tip() : Long.MAX_VALUE;
+                goalNanos = watchedNanos;
+            }
         }
 
         @Override

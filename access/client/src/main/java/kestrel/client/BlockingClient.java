@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -270,6 +271,10 @@ public final class BlockingClient implements AutoCloseable {
                         "this call waits for the listener, which waits for a lock that the caller holds;"
                                 + " call without the lock, and take checkpoints in the listener's onCheckpoint");
             }
+        }
+        if (!result.isDone() && !loop.ended().toCompletableFuture().isCompletedExceptionally()) {
+            // The thread has ended, which it does only for a client that has stopped.
+            throw Objects.requireNonNull(driver.client.failure());
         }
         return loop.await(result);
     }

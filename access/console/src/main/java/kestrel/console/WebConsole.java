@@ -1,6 +1,5 @@
 package kestrel.console;
 
-import kestrel.protocol.Sites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.doors.Doors;
 import kestrel.protocol.Key;
+import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.web.Exchange;
 import kestrel.web.HttpError;
@@ -60,7 +60,9 @@ public final class WebConsole {
             Venue venue = watcher.venue().orElseThrow(HttpError::outOfTouch);
             // A member with no leader may lack a new key. A standby gets one within moments.
             Key key = exchange.keyAmong(venue.keys(), Key.Access.OPERATE)
-                    .orElseThrow(() -> venue.sites().stage() == Sites.Stage.FOLLOWING ? HttpError.badKey() : HttpError.outOfTouch());
+                    .orElseThrow(() -> venue.sites().stage() == Sites.Stage.FOLLOWING
+                            ? HttpError.badKey()
+                            : HttpError.outOfTouch());
             Picture picture = new Picture(round, venue, key, doors.site()::url);
             if (!picture.explainsMissingLease()) {
                 throw HttpError.outOfTouch();

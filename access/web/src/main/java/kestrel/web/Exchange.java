@@ -193,7 +193,8 @@ public final class Exchange {
      */
     public Optional<Key> keyAmong(List<Key> keys, Key.Access access) {
         String[] shown = shownKey();
-        Optional<Key> named = keys.stream().filter(key -> key.id().equals(shown[0])).findFirst();
+        Optional<Key> named =
+                keys.stream().filter(key -> key.id().equals(shown[0])).findFirst();
         if (shown.length < 2 || (named.isPresent() && !named.get().matches(shown[1]))) {
             throw HttpError.badKey();
         }

@@ -54,7 +54,9 @@ final class LedgerPages {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(Kind.SETTLED, key, () -> ledger.settledPage(search))
-                .thenCompose(page -> page.next() == Page.END ? search(Kind.CURRENT, key, () -> ledger.currentPage(search)) : CompletableFuture.completedFuture(page))
+                .thenCompose(page -> page.next() == Page.END
+                        ? search(Kind.CURRENT, key, () -> ledger.currentPage(search))
+                        : CompletableFuture.completedFuture(page))
                 .thenApply(page -> new PostTrade(
                         key, page, from.after(page), cluster.secret().get().signing()));
     }

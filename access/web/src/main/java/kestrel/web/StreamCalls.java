@@ -98,7 +98,9 @@ final class StreamCalls {
         usesTimers |= operation.isOfTimer();
         hasAskedForGuard |= operation == Operation.CANCEL_ON_DISCONNECT;
         if (!operation.onlyReads()) {
-            return operation == Operation.RENEW_TIMER ? hasRoomForRenewal() && start(operation, fields) : offerWithEffect(operation, fields, stopsReading);
+            return operation == Operation.RENEW_TIMER
+                    ? hasRoomForRenewal() && start(operation, fields)
+                    : offerWithEffect(operation, fields, stopsReading);
         }
         if (queued.isEmpty() && hasPlaceForRead() && start(operation, fields)) {
             return true;

@@ -340,7 +340,9 @@ final class FundsLeader implements Leadership {
     }
 
     private void limited(Throttle.Kind kind, Caller caller, Envelope sender, long callId, Runnable read) {
-        Reason obstacle = sender.isRevoked() ? Reason.FORBIDDEN : readQueues.charge(caller, callId, throttles.of(sender), kind, 0);
+        Reason obstacle = sender.isRevoked()
+                ? Reason.FORBIDDEN
+                : readQueues.charge(caller, callId, throttles.of(sender), kind, 0);
         if (obstacle == null) {
             read.run();
         } else {

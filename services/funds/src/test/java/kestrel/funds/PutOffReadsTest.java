@@ -30,12 +30,15 @@ class PutOffReadsTest extends Story {
         client.ask(new Call.Operate(1, 1, new IssueKey(key)));
         FakeClient firm = new FakeClient(venue, 0, key, 1);
 
-        List<Reply> replies = Stream.generate(() -> firm.ask(new AccountCall.ReadClosedOrders(7, ANN, BTC_USD, 64, FillsMark.NEWEST)))
+        List<Reply> replies = Stream.generate(
+                        () -> firm.ask(new AccountCall.ReadClosedOrders(7, ANN, BTC_USD, 64, FillsMark.NEWEST)))
                 .limit(4 * RATE)
                 .toList();
 
         assertThat(replies.get(1)).isInstanceOf(AccountReply.FillsAllowed.class);
-        assertThat(replies).contains(new Reply.Failed(7, Reason.RESULTS_PENDING)).doesNotContain(new Reply.Failed(7, Reason.RATE_LIMITED));
+        assertThat(replies)
+                .contains(new Reply.Failed(7, Reason.RESULTS_PENDING))
+                .doesNotContain(new Reply.Failed(7, Reason.RATE_LIMITED));
         assertThat(firm.ask(new Call.ReadBalances(8, ANN))).isInstanceOf(Reply.Balances.class);
     }
 }

@@ -213,7 +213,9 @@ class MarketDataTest {
             told = feed.poll();
         }
 
-        assertThat(told).isInstanceOfSatisfying(AuctionNews.class, news -> assertThat(news.state()).isEqualTo(PairState.HALTED));
+        assertThat(told)
+                .isInstanceOfSatisfying(
+                        AuctionNews.class, news -> assertThat(news.state()).isEqualTo(PairState.HALTED));
     }
 
     @Test

@@ -38,12 +38,17 @@ class StandbyConsoleTest {
     }
 
     private static void awaitState(TestCluster site, Credential key, String part) {
-        String url = site.folder.url(Objects.requireNonNull(site.folder.member("gateway-0").endpoints().http()));
+        String url = site.folder.url(Objects.requireNonNull(
+                site.folder.member("gateway-0").endpoints().http()));
         HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/console/state"))
                 .header("Authorization", "Bearer " + key.id() + ":" + key.secret())
                 .build();
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            TestCluster.await(() -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body().contains(part));
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            TestCluster.await(() -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .join()
+                    .body()
+                    .contains(part));
         }
     }
 }

@@ -1,7 +1,5 @@
 package kestrel.funds.calls;
 
-import kestrel.protocol.funds.AccountReply;
-import kestrel.funds.Throttle;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,9 +8,11 @@ import kestrel.funds.Barriers;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
+import kestrel.funds.Throttle;
 import kestrel.funds.Waiters;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Reply;
 import kestrel.state.LeaderContext;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -218,7 +218,8 @@ public final class ReadQueues {
                 connections.remove(place);
             }
             // The gateway may yet put off a search that is allowed here.
-            if (reply instanceof AccountReply.FillsAllowed || (reply instanceof Reply.Failed failed && failed.reason() == Reason.RESULTS_PENDING)) {
+            if (reply instanceof AccountReply.FillsAllowed
+                    || (reply instanceof Reply.Failed failed && failed.reason() == Reason.RESULTS_PENDING)) {
                 paid.keep(caller, callId);
             }
             if (reply != null) {

@@ -54,7 +54,8 @@ class AbsentPartitionDoorTest {
 
             for (int i = 0; i < 4; i++) {
                 stream.send(IntStream.range(400 * i, 400 * (i + 1))
-                        .mapToObj(each -> "{'op':'deposit','account':3,'asset':'USD','amount':'1','reference':'r" + each + "'}")
+                        .mapToObj(each ->
+                                "{'op':'deposit','account':3,'asset':'USD','amount':'1','reference':'r" + each + "'}")
                         .collect(joining(",", "[", "]")));
             }
 

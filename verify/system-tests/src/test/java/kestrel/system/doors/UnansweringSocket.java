@@ -22,9 +22,10 @@ final class UnansweringSocket implements AutoCloseable {
     UnansweringSocket(TestVenue venue, Credential key) throws IOException {
         socket = new Socket(venue.httpAddress(0).host(), venue.httpAddress(0).port());
         in = new BufferedInputStream(socket.getInputStream());
-        String upgrade = "GET /v1/stream?accounts=none HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
-                + "Sec-WebSocket-Key: a\r\nSec-WebSocket-Version: 13\r\n"
-                + "Authorization: Bearer " + key.id() + ":" + key.secret() + "\r\n\r\n";
+        String upgrade =
+                "GET /v1/stream?accounts=none HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
+                        + "Sec-WebSocket-Key: a\r\nSec-WebSocket-Version: 13\r\n"
+                        + "Authorization: Bearer " + key.id() + ":" + key.secret() + "\r\n\r\n";
         socket.getOutputStream().write(upgrade.getBytes(ISO_8859_1));
         readThrough("\"ready\"");
     }

@@ -1,10 +1,10 @@
 package kestrel.system.doors;
 
-import java.io.IOException;
 import static kestrel.system.doors.Jsons.assertAll;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -327,7 +327,8 @@ class WebTradingTest {
 
     @Test
     void aTimerIsConfirmedOnlyOnceTheLongAnswersBeforeItHaveBeenRead() throws IOException {
-        try (UnansweringSocket stream = new UnansweringSocket(venue, venue.folder().trader())) {
+        try (UnansweringSocket stream =
+                new UnansweringSocket(venue, venue.folder().trader())) {
             stream.send("{'op':'key','id':'" + "x".repeat(40_000) + "'}");
             stream.readThrough("\"op\":\"key\"");
 

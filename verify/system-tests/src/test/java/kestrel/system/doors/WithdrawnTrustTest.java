@@ -134,6 +134,7 @@ class WithdrawnTrustTest {
             client.close();
 
             assertThatThrownBy(call::get).hasCauseInstanceOf(ClientException.class);
+            assertThatThrownBy(() -> client.balances(account)).isInstanceOf(ClientException.class);
             network.flow.release();
         }
     }

@@ -57,16 +57,25 @@ final class Confirmations {
 
     /** Call it whenever the tape may have grown or an answer has come, between two frames of reports. */
     void review() {
-        long end = store.tape.end();
-        long limit = store.tape.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
-        limit = Math.min(limit, store.tape.windowBytes());
-        boolean wasStalled = stalled;
+        stallIfDue();
         // Reports start again on a new connection, so it is not done for a little room.
-        stalled = end - confirmedPosition > (stalled ? limit / 2 : limit);
-        stalledPosition = wasStalled ? stalledPosition : end;
-        if (end - askedPosition > Math.min(store.historyBytes() / 2, limit / 4)) {
+        stalled &= store.tape.end() - confirmedPosition > limit() / 2;
+        if (store.tape.end() - askedPosition > Math.min(store.historyBytes() / 2, limit() / 4)) {
             ask();
         }
+    }
+
+    /** Call it after each of the client's messages, since the answers to one read could take many times the limit. */
+    void stallIfDue() {
+        if (!stalled && store.tape.end() - confirmedPosition > limit()) {
+            stalled = true;
+            stalledPosition = store.tape.end();
+        }
+    }
+
+    private long limit() {
+        long limit = store.tape.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
+        return Math.min(limit, store.tape.windowBytes());
     }
 
     void ask() {

@@ -453,7 +453,7 @@ final class MessageStore {
         logProgress();
         messages.trim(delivery.confirmedSeq());
         changed = false;
-        tape.seal(idle && !delivery.hasUnconfirmedReports(), orders.neededBytes());
+        tape.seal(idle && !delivery.hasUnconfirmedReports(), orders.neededBytes(messages.restatedBytes()));
         return moved;
     }
 

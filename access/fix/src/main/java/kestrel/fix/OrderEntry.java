@@ -48,6 +48,11 @@ final class OrderEntry {
     /** The same for those that wait for a shard, or were answered ahead of an undecided one. */
     private static final int MAX_UNFINISHED = 1 << 16;
 
+    /** A stall cannot hold back funds' denials, so fewer requests may wait if the tape has little room. In bytes. */
+    private static final int ROOM_PER_UNDECIDED = 1024;
+
+    private static final int LEAST_UNDECIDED = 64;
+
     /** How long an order waits for the answer to a mass cancel before it. */
     private static final Duration MASS_CANCEL_WAIT = Duration.ofSeconds(2);
 
@@ -101,7 +106,8 @@ final class OrderEntry {
 
     boolean hasRoom() {
         return parked == null
-                && undecided.size() < MAX_UNDECIDED
+                && undecided.size()
+                        < Math.clamp(store.tape.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)
                 && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
                 && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
                 && statusRequests.hasRoom();
@@ -472,6 +478,9 @@ final class OrderEntry {
                 && !UnlistedPair.isCode(next.pair)
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
             onUnsent(ticket, next, Reason.SHARD_RECOVERING);
+        } else if (next.action == Action.NEW && !ticket.possDup && !store.orders.hasRoomForSent()) {
+            // Funds has granted less than it had offered.
+            onUnsent(ticket, next, Reason.TOO_MANY_ORDERS);
         } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
             onUnsent(ticket, next, venue.client().whyNotTaken(next));
         }

@@ -84,8 +84,10 @@ final class OrderTable {
     /** A tape shrinks only once the table has been written again, after the last restatement and as many other records. */
     private static final int TAPE_TIMES = 3;
 
-    /** For the messages that a session keeps, and leaves unconfirmed, when room is at its shortest. */
-    private static final int LEAST_MESSAGE_BYTES = 48 << 10;
+    /** For the messages that a session keeps, and leaves unconfirmed, when room is short. */
+    private static final int LEAST_MESSAGE_BYTES = 32 << 10;
+
+    private static final int MOST_MESSAGE_BYTES = 48 << 10;
 
     record Id(long account, long order) {}
 
@@ -120,13 +122,23 @@ final class OrderTable {
 
     /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        return TAPE_TIMES * tapeBytes() < tape.roomBytes();
+        return neededFor(sent.size() + 1, 0) <= tape.roomBytes();
     }
 
-    /** How long the tape may have to become for that. */
-    long neededBytes() {
-        long ofTable = TAPE_TIMES * tapeBytes();
-        return ofTable + Math.min(ofTable, LEAST_MESSAGE_BYTES);
+    /** The same for only those that are on their way. */
+    boolean hasRoomForSent() {
+        return neededBytes(0) <= tape.roomBytes();
+    }
+
+    /** How long the tape may have to become for that. Rows that have gone take room for as long as their restatement is the last. */
+    long neededBytes(long restatedBytes) {
+        return neededFor(sent.size(), restatedBytes);
+    }
+
+    private long neededFor(long moreOrders, long restatedBytes) {
+        long rowBytes = tapeBytes() + moreOrders * (ROW_BYTES + LABEL_BYTES);
+        long messageBytes = Math.clamp(tape.roomBytes() / 2, LEAST_MESSAGE_BYTES, MOST_MESSAGE_BYTES);
+        return TAPE_TIMES * Math.max(rowBytes, restatedBytes) + (rowBytes == 0 ? 0 : messageBytes);
     }
 
     /** About the most that a restatement takes. */

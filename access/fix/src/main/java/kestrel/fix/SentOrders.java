@@ -123,6 +123,10 @@ final class SentOrders {
         }
     }
 
+    int size() {
+        return orders.size();
+    }
+
     long mark() {
         return acceptances;
     }

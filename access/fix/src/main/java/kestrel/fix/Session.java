@@ -175,6 +175,7 @@ final class Session implements SessionContext, Inbound.Listener {
         onHeard();
         if (stage == Stage.OPEN && parts != null) {
             parts.inbound.onMessage(message, frame);
+            parts.confirmations.stallIfDue();
         } else {
             // A client that was too slow can still make room, for when it comes back.
             try {

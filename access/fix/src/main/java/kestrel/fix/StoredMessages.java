@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredMessages {
     private static final int HISTORY_BYTES = 1 << 20;
     private static final int TIGHT_HISTORY_BYTES = 16 << 10;
+    private static final int LEAST_HISTORY_BYTES = 2 << 10;
 
     /** A restatement holds up the reports behind it, so while it is small it is made rare. */
     private static final int RARE_RESTATEMENT_BYTES = 4 << 20;
@@ -65,8 +66,11 @@ final class StoredMessages {
         return marks.isEmpty();
     }
 
+    /** Confirmed messages give way before a key's many sessions fill its room with them. */
     int historyBytes() {
-        return tape.isTight() ? TIGHT_HISTORY_BYTES : HISTORY_BYTES;
+        return tape.isTight()
+                ? Math.clamp(tape.roomBytes() / 4, LEAST_HISTORY_BYTES, TIGHT_HISTORY_BYTES)
+                : HISTORY_BYTES;
     }
 
     void onMessage(long bytes) {
@@ -99,6 +103,10 @@ final class StoredMessages {
     /** Call it once the last restatement is whole. */
     void onRestated() {
         restatedBytes = tape.end() - marks.getLast().position;
+    }
+
+    long restatedBytes() {
+        return restatedBytes;
     }
 
     boolean isRestatementDue() {

@@ -26,6 +26,7 @@ final class Tape {
 
     private static final int SPARE_BYTES = 4096;
     private static final int MAX_PIECES_IN_FLIGHT = 8;
+    private static final long SCARCE_BYTES = 8 << 20;
 
     /** Part or all of a block, until funds has it. */
     private static final class Piece {
@@ -160,12 +161,17 @@ final class Tape {
         return position <= durable || (position <= carried && carrier != null && carrier.putAhead(carried, account));
     }
 
+    /** Whether other sessions, which are offered the same room, could use it up before funds has this one's next claim. */
+    boolean isRoomScarce() {
+        return roomBytes() < SCARCE_BYTES;
+    }
+
     /** Whether funds is short of room for this key. */
     boolean isTight() {
         return latest != null && latest.tight();
     }
 
-    /** How much the disk budget of funds lets the session leave unconfirmed. */
+    /** How much funds lets the session leave unconfirmed. */
     long windowBytes() {
         return latest == null ? remote.windowBytes() : latest.windowBytes();
     }

@@ -117,7 +117,8 @@ final class WriteAhead {
     }
 
     private boolean isDue(Held next) {
-        return tape.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
+        boolean awaitsRoom = next.position > tape.durable() && next.request.action == Action.NEW && tape.isRoomScarce();
+        return !awaitsRoom && tape.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
     }
 
     /** They overtake only other accounts' requests. Their own accounts' orders and replaces before them are refused. */

@@ -107,6 +107,30 @@ class TapeTest extends Story {
     }
 
     @Test
+    void aTailThatATakeoverCutsOffTakesNoRoom() {
+        int most = (int) SMALL.tapeBytes() / 4 / 8 * 6 / 8 * 8;
+        open(11);
+        append(11, 0, most, false, 0);
+
+        open(13);
+
+        assertThat(append(24, 0, most, true, 0)).isEqualTo(APPENDED);
+    }
+
+    @Test
+    void inAFullRoomANewWriterCanStillLogOn() {
+        int share = (int) SMALL.tapeBytes() / 4 / 8 * 8;
+        open(11);
+        append(11, 0, share, true, 0);
+
+        assertThat(((TapeReply.Opened) open(13)).windowBytes()).isEqualTo(8 << 10);
+
+        assertThat(append(24, share, share + 1024, true, 0)).isInstanceOf(TapeReply.Appended.class);
+        assertThat(append(24, share + 1024, share + share / 16 * 8, true, 0))
+                .isEqualTo(new Reply.Failed(1, Reason.AT_CAPACITY));
+    }
+
+    @Test
     void aClientCannotOpenATapeOfItsOwnKey() {
         assertThat(client.ask(new TapeCall.Open(1, NAME, 11, 0, 0))).isEqualTo(new Reply.Failed(1, Reason.FORBIDDEN));
         assertThat(append(0, 0, 8, true, 0)).isEqualTo(STALE);

@@ -106,12 +106,15 @@ class FixBudgetTest extends FixScene {
     @Test
     void laterSessionsOfItsKeyLeaveItThatRoom() {
         List<String> placed = fill(ann, 1);
+        int sessions = 0;
         for (int account = 10; account < 30; account++) {
-            ScriptedFirm later = firm("F" + account).dial(0, "|9002=" + account);
-            if (ScriptedFirm.has(later.next(), "35=A")) {
+            ScriptedFirm later = firm("F" + account);
+            if (later.logsOnIfThereIsRoom("|9002=" + account)) {
                 fill(later, account);
+                sessions++;
             }
         }
+        assertThat(sessions).isPositive();
 
         placed.forEach(id -> ann.send(cancel("c" + nextId++, id, 1)));
 

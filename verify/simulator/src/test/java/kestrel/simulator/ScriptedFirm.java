@@ -90,6 +90,12 @@ final class ScriptedFirm {
         return this;
     }
 
+    boolean logsOnIfThereIsRoom(String more) {
+        Map<Integer, String> answer = dial(0, more).next();
+        assertThat(answer).matches(each -> has(each, "35=A") || has(each, "35=5|58=at_capacity*"));
+        return has(answer, "35=A");
+    }
+
     void hangUp() {
         Connection link = link();
         host.post(link::close);

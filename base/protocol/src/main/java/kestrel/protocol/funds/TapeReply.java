@@ -57,7 +57,7 @@ public sealed interface TapeReply extends Reply {
      * The block is on the tape.
      *
      * @param tight whether half of the key's room, or of all the room, is taken
-     * @param windowBytes how much of the tape the disk budget lets its session leave unconfirmed
+     * @param windowBytes how much of the tape funds lets its session leave unconfirmed
      * @param roomBytes how long the tape can count on becoming, beside the others
      */
     record Appended(long callId, boolean tight, long windowBytes, long roomBytes) implements TapeReply {

@@ -31,8 +31,9 @@ final class TapeBudget {
     }
 
     /** How much one of the key's sessions may have unconfirmed. */
-    long windowBytes(long keyBytes, long allBytes) {
-        return Math.max(LEAST_WINDOW_BYTES, Math.min(shareBytes - keyBytes, roomBytes - allBytes) / 4);
+    long windowBytes(long keyBytes, long allBytes, long freeMemoryBytes) {
+        long free = Math.min(freeMemoryBytes, Math.min(shareBytes - keyBytes, roomBytes - allBytes));
+        return Math.max(LEAST_WINDOW_BYTES, free / 4);
     }
 
     /** How much more {@link #allows} lets the key have. */

@@ -53,6 +53,9 @@ public final class TapeCalls {
 
     private static final int LEAST_ROOMS = 16;
 
+    /** What a Logon needs for its reply, and to ask for the confirmation that lets its tape shrink. */
+    private static final long LOGON_BYTES = 64 << 10;
+
     private final FundsState state;
     private final Tapes tapes;
     private final LeaderContext context;
@@ -68,6 +71,9 @@ public final class TapeCalls {
     /** Of the tapes that are out of use, as last counted. */
     private final Long2LongHashMap spareByKey = new Long2LongHashMap(0);
 
+    /** By tape, the length at which this leader last gave it a new writer. */
+    private final Long2LongHashMap takenOverAt = new Long2LongHashMap(0);
+
     private long keptBytes;
     private long spareBytes;
     private long countedMicros;
@@ -81,10 +87,7 @@ public final class TapeCalls {
         this.context = context;
         this.recorder = recorder;
         this.capacity = capacity;
-        tapes.slots().forEach(tape -> {
-            add(countsByKey, tapes.keyTag(tape), 1);
-            addBytes(tapes.keyTag(tape), tapes.length(tape), tapes.keptBytes(tape));
-        });
+        tapes.slots().forEach(this::countIn);
         budget = new TapeBudget(context.diskBudgetBytes(), takenBytes());
     }
 
@@ -124,8 +127,12 @@ public final class TapeCalls {
             if (pressure != null) {
                 return new Reply.Failed(call.callId(), pressure);
             }
-            add(countsByKey, keyTag, tape == NONE ? 1 : 0);
+            if (tape != NONE) {
+                countOut(tape);
+            }
             tape = recorder.openTape(keyTag, call.name(), call.writer());
+            countIn(tape);
+            add(takenOverAt, tape, tapes.length(tape));
             recorder.noteTapeUse(tape, context.micros(), false);
         }
         return opened(call, caller, tape);
@@ -140,9 +147,14 @@ public final class TapeCalls {
                 tapes.sealed(tape),
                 tapes.hasLostTapes(keyTag),
                 roomOf(keyTag, tape),
-                budget.windowBytes(bytesByKey.get(keyTag), tapes.bytes()),
+                windowBytes(bytesByKey.get(keyTag)),
                 context.micros(),
                 tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
+    }
+
+    private long windowBytes(long keyBytes) {
+        long room = capacity.limits().tapeBytes();
+        return budget.windowBytes(keyBytes, tapes.bytes(), Math.min(room / KEY_PART - keyBytes, room - tapes.bytes()));
     }
 
     /** Its length, and half of what the key could add, which its other tapes may need too. */
@@ -299,8 +311,7 @@ public final class TapeCalls {
         boolean tight =
                 Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
                         || budget.isTight(keyBytes, tapes.bytes());
-        return new TapeReply.Appended(
-                call.callId(), tight, budget.windowBytes(keyBytes, tapes.bytes()), roomOf(tapes.keyTag(tape), tape));
+        return new TapeReply.Appended(call.callId(), tight, windowBytes(keyBytes), roomOf(tapes.keyTag(tape), tape));
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {
@@ -310,10 +321,24 @@ public final class TapeCalls {
         long length = call.end() - Math.max(tapes.start(tape), call.seal() ? call.start() : 0);
         long growth = length - takenBy(tape);
         boolean full = length > Math.max(tapes.length(tape), TapeCall.MAX_TAPE_BYTES)
-                || (growth > 0 && !makeRoomForBytes(tape, growth));
+                || (growth > 0 && !makeRoomForBytes(tape, growth) && !mayOverdraw(tape, length));
         return full
                 ? Reason.AT_CAPACITY
                 : pressure(tapes.keyTag(tape), call.bytes().remaining());
+    }
+
+    /**
+     * A tape must grow before it can shrink, so a room that is full for all would stay so. One with a claim keeps its part of the common
+     * room whatever the others have taken, and a Logon gets a little.
+     */
+    private boolean mayOverdraw(int tape, long length) {
+        if (length <= tapes.claim(tape) * COMMON_PART / (COMMON_PART - 1)) {
+            return true;
+        }
+        long atLogon = takenOverAt.get(tape);
+        return atLogon > 0
+                && length <= atLogon + LOGON_BYTES
+                && freeBytes(tapes.keyTag(tape), takenBy(tape) - length, COMMON_PART + 1) >= 0;
     }
 
     /** A key may use as much of the reserve as is still free, so one that floods it leaves half to the others. */
@@ -366,7 +391,13 @@ public final class TapeCalls {
         return tapes.bytes() + keptBytes;
     }
 
+    private void countIn(int tape) {
+        add(countsByKey, tapes.keyTag(tape), 1);
+        addBytes(tapes.keyTag(tape), tapes.length(tape), tapes.keptBytes(tape));
+    }
+
     private void countOut(int tape) {
+        takenOverAt.remove(tape);
         add(countsByKey, tapes.keyTag(tape), -1);
         addBytes(tapes.keyTag(tape), -tapes.length(tape), -tapes.keptBytes(tape));
     }
@@ -377,10 +408,10 @@ public final class TapeCalls {
         keptBytes += kept;
     }
 
-    private static void add(Long2LongHashMap sums, long keyTag, long more) {
-        long sum = sums.remove(keyTag) + more;
+    private static void add(Long2LongHashMap sums, long key, long more) {
+        long sum = sums.remove(key) + more;
         if (sum != 0) {
-            sums.put(keyTag, sum);
+            sums.put(key, sum);
         }
     }
 }

@@ -23,8 +23,8 @@ public final class ProcessCommand {
         System.out.println(process.name() + " " + process.address()
                 + (process.clientAddress() == null ? "" : ", clients " + process.clientAddress()));
         if (!ThisMachine.hosts(process)) {
-            Progress.say(
-                    "copy the folder, without data/, to " + process.address().host() + ", and run kestrel up there");
+            Progress.say("copy what kestrel pack writes for "
+                    + process.address().host() + " to that host, and run kestrel up there");
         }
     }
 

@@ -130,7 +130,7 @@ public final class Partitions {
         List<String> local = new ArrayList<>();
         members.forEach(member -> (ThisMachine.hosts(member) ? local : remote).add(member.name()));
         if (!remote.isEmpty()) {
-            Progress.say("now copy this folder, without data/, to the hosts of " + String.join(", ", remote)
+            Progress.say("now copy what kestrel pack writes to each host of " + String.join(", ", remote)
                     + ", and start them. Trading goes on");
         }
         site.cluster.start(local, site.timeout());

@@ -78,6 +78,17 @@ class ProcessCommandsTest {
         }
     }
 
+    /** No interface has the address, so it stands for another machine. */
+    @Test
+    void anotherHostIsToGetAPackedFolderAndNotTheOperatorsKeys() {
+        try (TestCluster cluster = new TestCluster(dir, "--hosts=127.0.0.2,127.0.0.3", "--tls")) {
+            cluster.upAndFund();
+
+            assertThat(cluster.run("process add", "gateway", "--host=0.0.0.0").err())
+                    .contains("kestrel pack", "0.0.0.0");
+        }
+    }
+
     private void operate(String... words) {
         Invocation.ofLine(String.join(" ", words) + " --dir=" + dir).output();
     }

@@ -151,8 +151,9 @@ public final class ArchivePlace {
         return openAsOwner();
     }
 
+    /** A drill makes none, since its heir would end only the drill, and open beside the real venue. */
     ArchiveMark markOf(ProcessSpec process) {
-        return process.role() != Role.FUNDS
+        return process.role() != Role.FUNDS || Files.exists(DrillMark.fileIn(cluster))
                 ? ArchiveMark.NONE
                 : new MarkKeeper(
                         cluster,

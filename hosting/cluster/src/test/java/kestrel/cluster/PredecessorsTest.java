@@ -394,6 +394,16 @@ class PredecessorsTest {
         assertThat(noticeFor(stranger)).isEmpty();
     }
 
+    @Test
+    void theHeirOfADrillNeedsTheOperatorsWordSinceTheRealVenueStillRuns() throws IOException {
+        ClusterFolder drill = restore(first, ALONE, false);
+        ClusterFolder.deleteTree(drill.path().resolve("credentials/predecessors"));
+        DrillMark.set(drill);
+        run(drill, Role.FUNDS);
+
+        assertThat(post(restore(drill, ALONE, true)).failure()).contains("drill");
+    }
+
     private static List<Outcome> pay(ClusterFolder open) {
         return new Predecessors(open).debts().stream().map(Debt::pay).toList();
     }

@@ -10,6 +10,6 @@
 
 Holding transfers back from settlement would have stopped all trades behind them. Ending the read before the transfer would have hidden later trades in silence.
 
-**Cost.** While an attached standby is away, such reads fail until it is back or detached. Members keep its progress only in memory, so after all three have restarted that holds for older transfers too. `trades` and `audit` do not wait. A balance still changes at once.
+**Cost.** While an attached standby is away, such reads fail until it is back or detached. `trades` and `audit` do not wait. A balance still changes at once.
 
 **Test.** `StandbyTest.theLedgerShowsAWithdrawalOnlyOnceNoPromotionCanLoseIt`.

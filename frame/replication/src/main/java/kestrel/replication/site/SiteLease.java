@@ -37,6 +37,7 @@ public final class SiteLease {
     private final SiteSpec site;
     private final LeaseClock clock;
     private final StandbyProgress standby;
+    private final CopiedMark copiedMark;
     private final SiteEnd end;
     private final long[] grantedAt = new long[ClusterSpec.MEMBERS];
 
@@ -54,6 +55,7 @@ public final class SiteLease {
         this.site = site;
         clock = new LeaseClock(group.host.platform());
         standby = new StandbyProgress(group.host.mesh());
+        copiedMark = new CopiedMark(group.host);
         end = new SiteEnd(group, site);
     }
 
@@ -75,6 +77,7 @@ public final class SiteLease {
             return true;
         }
         standby.observe(commit, commitStamp, nowNanos);
+        copiedMark.step(standby.copiedStamp(), nowNanos);
         long now = clock.nanos();
         renew(witness, now, nowNanos);
         boolean holds = !sites.isBound() || now - renewedAt < sites.leaseNanos();
@@ -111,7 +114,8 @@ public final class SiteLease {
 
     /** The caller knows that no standby can be promoted without all up to {@code lastingStamp}. */
     public StandbyHas standbyHas(long lastingStamp) {
-        return new StandbyHas(Math.max(lastingStamp, standby.copiedStamp()), standby.withNewestSecret());
+        long copiedStamp = Math.max(standby.copiedStamp(), copiedMark.stamp());
+        return new StandbyHas(Math.max(lastingStamp, copiedStamp), standby.withNewestSecret());
     }
 
     /** Those by which this site admits requests. The standby is told. */

@@ -32,6 +32,9 @@ class SiteLeaseTest {
     private final WitnessFiles witness = new WitnessFiles(disk, PAIR.pairing(), "test");
     private int turnsRefused;
     private boolean ended;
+    private long commit;
+    private long commitStamp;
+    private long standbyHas;
 
     SiteLeaseTest() {
         var _ = witness.begin();
@@ -69,12 +72,26 @@ class SiteLeaseTest {
         assertThat(turnsRefused).isZero();
     }
 
+    @Test
+    void aMemberThatRestartsStillKnowsHowFarTheStandbyHadTheLog() {
+        commitStamp = 500;
+        start(History.UNKNOWN);
+        trio.host("a").kill();
+
+        commit = 100;
+        commitStamp = 600;
+        start(History.UNKNOWN);
+
+        assertThat(standbyHas).isEqualTo(500);
+    }
+
     private void start(long history) {
         trio.host("a").start(platform -> {
             Group group = new Group(new Host(new Mesh(platform, Trio.SPEC, "a"), disk), 0);
             SiteLease lease = new SiteLease(group, new SiteSpec(_ -> disk, history, null));
             return nowNanos -> {
-                turnsRefused += lease.admits(VENUE, 0, 0, nowNanos) ? 0 : 1;
+                turnsRefused += lease.admits(VENUE, commit, commitStamp, nowNanos) ? 0 : 1;
+                standbyHas = lease.standbyHas(0).stamp();
                 ended = lease.hasEnded();
                 return nowNanos + TURN_NANOS;
             };

@@ -12,4 +12,4 @@
 
 **Cost.** `--reuse` shares nothing with such a backup. Of a damaged file, it has only what precedes the damage.
 
-**Left.** Such a venue gets no standby. One was made that way on real processes, and never became ready, since it cannot tell the live site's gap from a loss of its own. So `standby init` refuses, and says why.
+That left such a venue [without a standby](gap-in-the-ledger-ruled-out-a-standby.md).

@@ -8,6 +8,6 @@
 
 **Fix.** An action is new if a later unfinished one changes the same setting. Openings and unfreezes stay reruns, so that a script which repeats one cannot lift a later halt.
 
-**Cost.** A second opening does nothing until the standby is back or detached.
+**Cost.** A second opening [did nothing](pair-could-not-be-opened-again.md) until the standby was back or detached.
 
 **Test.** The second case of `PendingActionTest`.

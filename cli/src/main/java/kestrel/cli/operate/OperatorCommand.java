@@ -1,6 +1,7 @@
 package kestrel.cli.operate;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Spec;
 /** A command that works through an operator's key. */
 abstract class OperatorCommand implements Runnable {
     private static final String NOTHING_DONE = "Nothing was done now; run it again to do it anew";
+    private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(2);
 
     @Mixin
     DirOption dir = new DirOption();
@@ -99,7 +101,7 @@ abstract class OperatorCommand implements Runnable {
             run(client);
             return;
         }
-        if (earlier.isOpposedBeside(pendingFile)) {
+        if (earlier.isOpposedBeside(pendingFile) || waitsForStandby(client, earlier)) {
             refuseIfUndone(client, earlier.operation());
         }
         Venue venue = decide(client, earlier);
@@ -115,13 +117,24 @@ abstract class OperatorCommand implements Runnable {
         goOn(client, earlier.operation());
     }
 
+    /** The action is sent first, so it has taken effect even if the earlier run never reached funds. */
+    private boolean waitsForStandby(BlockingClient client, PendingAction earlier) {
+        ClusterFolder folder = dir.open();
+        return client.venue().sites().isBound()
+                && !Clients.isAnsweredWithin(
+                        folder,
+                        keyFile.or(folder::operator),
+                        STANDBY_PATIENCE,
+                        brief -> brief.operate(earlier.id(), earlier.operation()));
+    }
+
     /** No decision comes while the standby is away, and an operator must still be able to go back to an earlier setting. */
     private void refuseIfUndone(BlockingClient client, Operation earlier) {
         Venue now = client.venue();
         if (!new Aftermath(dir.open(), client, now).holds(earlier)) {
             PendingAction.forget(pendingFile);
             throw new CommandException("an earlier run of this (" + earlier.describe(now.listing())
-                    + ") got no answer, nor did another command that changes it, and it does not hold. "
+                    + ") got no answer, and it does not hold. "
                     + NOTHING_DONE);
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import kestrel.audit.History;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
+import kestrel.client.ClientOptions;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -51,6 +52,20 @@ public final class Clients {
         });
     }
 
+    /** Makes a call whose answer may never come, and returns whether one did in time, be it a refusal. */
+    public static boolean isAnsweredWithin(
+            ClusterFolder folder, Credential key, Duration patience, Consumer<BlockingClient> call) {
+        try (BlockingClient client =
+                BlockingClient.connect(options(folder, key).callTimeout(patience), CONNECT_TIMEOUT, _ -> {})) {
+            try {
+                call.accept(client);
+                return true;
+            } catch (ClientException e) {
+                return !e.timedOut();
+            }
+        }
+    }
+
     public static History history(ClusterFolder folder) {
         if (isDown(folder)) {
             // It may be about to start, and if not, this says so soon.
@@ -79,6 +94,10 @@ public final class Clients {
         return connect(folder, key, CONNECT_TIMEOUT);
     }
 
+    private static ClientOptions options(ClusterFolder folder, Credential key) {
+        return folder.clientOptions(key, 0).accounts(Accounts.none());
+    }
+
     /** The locks show only what runs from this very folder, and not from a copy of it. */
     private static boolean isDown(ClusterFolder folder) {
         return new LocalProcesses(folder).isAllDown()
@@ -104,7 +123,7 @@ public final class Clients {
 
     private static BlockingClient connect(ClusterFolder folder, Credential key, Duration timeout) {
         try {
-            return BlockingClient.connect(folder.clientOptions(key, 0).accounts(Accounts.none()), timeout, _ -> {});
+            return BlockingClient.connect(options(folder, key), timeout, _ -> {});
         } catch (ClientException e) {
             String hint = e.timedOut() ? "; is it up?" : "";
             throw new CommandException("cannot use the cluster in " + folder.path() + ": " + e.getMessage() + hint, e);

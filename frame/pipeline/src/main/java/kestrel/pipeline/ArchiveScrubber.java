@@ -110,6 +110,12 @@ final class ArchiveScrubber {
         return gapNoted || lacksStart(policies.get());
     }
 
+    long lostBytes() {
+        return losses.values().stream()
+                .mapToLong(loss -> loss.lost().next().position() - loss.first().position())
+                .sum();
+    }
+
     private boolean lacksStart(@Nullable ArchivePolicy policy) {
         return policy != null && !startsAtOrigin && start > policy.requiredFrom();
     }

@@ -153,6 +153,10 @@ final class Archiver {
         return scrubber.hasGap() ? Wholeness.ARCHIVE_LOSS : Wholeness.WHOLE;
     }
 
+    long lostBytes() {
+        return scrubber.lostBytes();
+    }
+
     private boolean needsNothing(ArchivePolicy policy) {
         return !isLedger && policy.heldFrom() >= store.settled();
     }

@@ -431,6 +431,7 @@ public final class Store<M extends StateMachine> {
                 service,
                 source.isLive(),
                 wholeness(),
+                archiver == null ? 0 : archiver.lostBytes(),
                 log == null ? 0 : log.start(),
                 log == null ? 0 : source.visible(),
                 settled(),

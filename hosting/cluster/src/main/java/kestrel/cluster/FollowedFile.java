@@ -22,6 +22,7 @@ import kestrel.replication.site.SiteSpec;
  * @param origin its first secret, by which its folder is known
  * @param members its funds members
  * @param twins the standby's own placement, which must not change with its addresses. Empty in an earlier release's file
+ * @param ledgerGapBytes as in {@link SiteSpec.Standby}
  */
 record FollowedFile(
         long pairing,
@@ -29,14 +30,17 @@ record FollowedFile(
         String secret,
         String origin,
         List<ProcessSpec> members,
-        List<List<String>> twins) {
+        List<List<String>> twins,
+        long ledgerGapBytes) {
     static final String CREDENTIAL = "followed";
     /** A copy of the followed site's {@link SecretFile}, once that has changed its secret. */
     static final String LATER_SECRET = "followed-secret";
 
+    private static final String LEDGER_GAP = "ledger_gap_bytes";
+
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
-            toml.only("version", "pairing", "witness", "secret", "origin", "member", "twins");
+            toml.only("version", "pairing", "witness", "secret", "origin", "member", "twins", LEDGER_GAP);
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
                     toml.text("witness"),
@@ -47,8 +51,13 @@ record FollowedFile(
                             ? toml.tables("twins").stream()
                                     .map(FollowedFile::readTwins)
                                     .toList()
-                            : List.of());
+                            : List.of(),
+                    toml.has(LEDGER_GAP) ? toml.number(LEDGER_GAP) : 0);
         });
+    }
+
+    FollowedFile withLedgerGap(long bytes) {
+        return new FollowedFile(pairing, witness, secret, origin, members, twins, bytes);
     }
 
     /** Those of the followed site. */
@@ -79,6 +88,7 @@ record FollowedFile(
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
                         file.twins.isEmpty() ? StandbyFolder.twins(folder) : file.twins,
+                        file.ledgerGapBytes,
                         () -> witnesses.apply(file.witness)));
     }
 
@@ -91,6 +101,9 @@ record FollowedFile(
                 secret = "%s"
                 origin = "%s"
                 """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
+        if (ledgerGapBytes > 0) {
+            toml.append(LEDGER_GAP + " = " + ledgerGapBytes + "\n");
+        }
         for (ProcessSpec member : members) {
             toml.append("""
 
@@ -108,7 +121,7 @@ record FollowedFile(
                     second = "%s"
                     """.formatted(holders.getFirst(), holders.getLast()));
         }
-        DurableFiles.write(standby.credentialFile(CREDENTIAL), toml.toString(), DurableFiles.PRIVATE);
+        DurableFiles.replace(standby.credentialFile(CREDENTIAL), toml.toString(), DurableFiles.PRIVATE);
     }
 
     private static List<String> readTwins(TomlFile toml) {

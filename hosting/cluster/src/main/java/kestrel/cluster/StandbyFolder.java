@@ -70,6 +70,15 @@ public final class StandbyFolder {
         return Placer.place(standby.members(), standby.file().shards() + 1).twins();
     }
 
+    /** For the {@code fill} of {@link #write}. The standby could not otherwise tell the live site's loss from one of its own. */
+    public static void noteLedgerGap(ClusterFolder standby, long bytes) {
+        try {
+            FollowedFile.read(standby).withLedgerGap(bytes).write(standby);
+        } catch (IOException e) {
+            throw CommandException.cannot("write to", standby.path(), e);
+        }
+    }
+
     /** The folder that a site had before this one was promoted, which is inside it if it has become the standby since. */
     public static ClusterFolder before(ClusterFolder promoted, Path old) {
         Path kept = old.resolve(FORMER + promoted.file().site());
@@ -99,7 +108,7 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby))
+                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby), 0)
                         .write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);

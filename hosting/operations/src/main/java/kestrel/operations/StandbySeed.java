@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.InheritanceFile;
@@ -24,10 +23,10 @@ final class StandbySeed {
     static void fill(Site live, ClusterFolder standby) {
         Path copy = standby.path().resolve("seed");
         Manifest manifest = Backup.copy(live, copy, null, null);
-        if (manifest.parts().getLast().start().position() > 0) {
-            throw new CommandException(
-                    "a standby would never be ready with a gap in its ledger; put the missing files back in the archive first");
-        }
+        long keptBytes = manifest.earlierLedger().stream()
+                .mapToLong(file -> file.end() - file.start())
+                .sum();
+        StandbyFolder.noteLedgerGap(standby, manifest.parts().getLast().start().position() - keptBytes);
         ClusterSpec spec = standby.spec();
         for (ProcessSpec member : standby.members(Role.FUNDS)) {
             LogFiles.copyService(

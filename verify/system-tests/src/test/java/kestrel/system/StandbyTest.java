@@ -11,16 +11,24 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
 import kestrel.cli.Invocation;
+import kestrel.cli.Main;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.TransferBatch;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.JavaCommand;
+import kestrel.log.Folder;
+import kestrel.log.Segments;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
@@ -165,6 +173,43 @@ class StandbyTest {
                 first.succeed("standby detach");
                 assertThat(first.succeed("ledger")).contains("pending", "detached");
             }
+        }
+    }
+
+    @Test
+    void aPairCanBeOpenedAgainAfterAVenueHaltWhileTheStandbyIsAway() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+            first.upAndFund();
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                second.succeed("down");
+            }
+            String open = "pair state BTC-USD open";
+            first.succeed("venue halt");
+            String halted = first.succeed("pair list");
+            killOnceAPairChanges(first, open);
+            first.succeed("venue halt");
+
+            assertThat(first.run(open).err()).contains("run it again to do it anew");
+            assertThat(first.succeed("pair list")).isEqualTo(halted);
+
+            killOnceAPairChanges(first, open);
+        }
+    }
+
+    /** The command would otherwise wait a minute for the standby. */
+    private static void killOnceAPairChanges(TestCluster site, String command) throws IOException {
+        String before = site.succeed("pair list");
+        List<String> line = new ArrayList<>(JavaCommand.of(List.of(), Optional.empty(), Main.class.getName()));
+        line.addAll(List.of(command.split(" ", -1)));
+        line.add("--dir=" + site.folder.path());
+        Process process = new ProcessBuilder(line)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            TestCluster.await(() -> !site.succeed("pair list").equals(before));
+        } finally {
+            process.destroyForcibly().onExit().join();
         }
     }
 
@@ -412,6 +457,56 @@ class StandbyTest {
         assertThat(Invocation.in(files.resolve("second"), "archive").output()).doesNotContain("still needed");
         assertThat(files.resolve("second/archive/funds-0/" + "0".repeat(20) + ".segment"))
                 .exists();
+    }
+
+    @Test
+    void aStandbyMayLackWhatTheLiveSitesLedgerHasLostAndNoMore() throws IOException {
+        try (TestCluster first =
+                new TestCluster(files.resolve("first"), "--set=segment_bytes=4096", "--set=snapshot_interval_ms=300")) {
+            first.upAndFund();
+            while (archivedLedger(first).starts().size() < 5) {
+                first.trade(1000);
+            }
+            List<Long> starts = List.copyOf(archivedLedger(first).starts());
+            while (Stream.of("settlement-0", "settlement-1")
+                    .anyMatch(twin -> first.firstLedgerFile(twin) <= starts.get(4))) {
+                first.trade(1000);
+            }
+            first.succeed("down");
+            loseLedgerFile(first, starts.get(0));
+            loseLedgerFile(first, starts.get(2));
+            first.succeed("up");
+
+            try (TestCluster second = addStandby(first, files.resolve("second"))) {
+                second.succeed("down");
+                String lost = loseLedgerFile(second, starts.get(1));
+                second.succeed("up");
+                TestCluster.await(() -> second.succeed("standby status").contains("no whole copy of the ledger"));
+
+                Files.copy(
+                        first.folder.archiveDir().resolve(lost),
+                        second.folder.archiveDir().resolve(lost));
+                awaitReady(second);
+                String before = first.succeed("balances");
+                second.succeed("standby promote");
+
+                assertThat(second.succeed("balances")).isEqualTo(before);
+                second.trade(10);
+            }
+        }
+    }
+
+    private static Segments archivedLedger(TestCluster site) {
+        return new Segments(new Folder(
+                FolderDisk.readOnly(site.folder.archiveDir()),
+                ArchivePlace.LEDGER,
+                site.folder.file().id()));
+    }
+
+    private static String loseLedgerFile(TestCluster site, long start) throws IOException {
+        String file = archivedLedger(site).path(start);
+        Files.delete(site.folder.archiveDir().resolve(file));
+        return file;
     }
 
     private Invocation init(TestCluster live, Path out) {

@@ -9,6 +9,7 @@ import kestrel.protocol.Encoder;
 /**
  * One copy of one service, for operators and tools. Positions are in its own log.
  *
+ * @param lostBytes how much of the log its archive lacks, that no other copy was found to have
  * @param settled the end of what is final and durable
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical
@@ -21,6 +22,7 @@ public record ServiceStatus(
         String service,
         boolean live,
         Wholeness wholeness,
+        long lostBytes,
         long start,
         long end,
         long settled,
@@ -47,6 +49,7 @@ public record ServiceStatus(
                 0,
                 0,
                 0,
+                0,
                 diskBytes,
                 loadedAt,
                 0,
@@ -61,6 +64,7 @@ public record ServiceStatus(
         out.text(service)
                 .flag(live)
                 .code(wholeness)
+                .varint(lostBytes)
                 .varint(start)
                 .varint(end)
                 .varint(settled)
@@ -77,6 +81,7 @@ public record ServiceStatus(
                 in.text(),
                 in.flag(),
                 in.code(Wholeness.values()),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),

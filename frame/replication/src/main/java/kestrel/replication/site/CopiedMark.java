@@ -36,7 +36,8 @@ final class CopiedMark {
             stamp = copiedStamp;
             writeAt = Agent.IDLE;
             worker = worker == null ? host.platform().newWorker("standby-mark") : worker;
-            worker.submit(() -> write(copiedStamp), _ -> writeAt = host.platform().nanos() + WRITE_GAP_NANOS);
+            worker.submit(
+                    () -> write(copiedStamp), _ -> writeAt = host.platform().nanos() + WRITE_GAP_NANOS);
         }
     }
 

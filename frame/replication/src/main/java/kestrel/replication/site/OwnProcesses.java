@@ -25,6 +25,7 @@ final class OwnProcesses {
     private static final int MOST_MISSED = 5;
 
     private final Mesh mesh;
+    private final long ledgerGapBytes;
     /** Only those that answered when they were last asked. */
     private final Map<String, ProcessStatus> statuses = new HashMap<>();
 
@@ -33,7 +34,8 @@ final class OwnProcesses {
 
     private long askAt;
 
-    OwnProcesses(Mesh mesh) {
+    OwnProcesses(Mesh mesh, long ledgerGapBytes) {
+        this.ledgerGapBytes = ledgerGapBytes;
         this.mesh = mesh;
     }
 
@@ -61,13 +63,17 @@ final class OwnProcesses {
         List<ServiceStatus> ledgers = statuses.values().stream()
                 .flatMap(status -> status.service(ServiceNames.SETTLEMENT).stream())
                 .toList();
-        if (!ledgers.isEmpty()
-                && ledgers.stream().allMatch(ledger -> ledger.wholeness().isHole())) {
+        if (!ledgers.isEmpty() && ledgers.stream().allMatch(this::hasHoleOfItsOwn)) {
             return "it has no whole copy of the ledger; see kestrel status there";
         }
         boolean hasGateway = mesh.spec().processes().stream()
                 .anyMatch(process -> process.role() == Role.GATEWAY && statuses.containsKey(process.name()));
         return hasGateway ? "" : SiteStatus.NO_GATEWAY;
+    }
+
+    private boolean hasHoleOfItsOwn(ServiceStatus ledger) {
+        return ledger.wholeness().isHole()
+                && !(ledger.wholeness().isWhole() && ledger.lostBytes() > 0 && ledger.lostBytes() <= ledgerGapBytes);
     }
 
     void step(Census census, long nowNanos) {

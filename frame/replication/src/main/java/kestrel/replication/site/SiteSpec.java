@@ -44,9 +44,15 @@ public record SiteSpec(
      * @param number what {@link Sites#live} will be once this site is promoted
      * @param followed the other site's processes and secret
      * @param twins this site's own placement
+     * @param ledgerGapBytes how much of the ledger the other site had lost for good when this one was made
      */
     public record Standby(
-            int number, long pairing, ClusterSpec followed, List<List<String>> twins, Supplier<Disk> witness) {
+            int number,
+            long pairing,
+            ClusterSpec followed,
+            List<List<String>> twins,
+            long ledgerGapBytes,
+            Supplier<Disk> witness) {
         /** The logged placement names the other site's machines, and its archive's backups. */
         Venue place(Venue logged) {
             return logged.withPlacement(logged.placement()

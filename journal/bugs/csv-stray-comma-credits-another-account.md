@@ -19,6 +19,6 @@ heuristic for this kind, and each had left a case.
 amount, in an account and in a note, with any order of columns, and it needs no other row, so the refusal comes at once. `Spills` is gone.
 
 A first idea was to do this for every row. But `P,B,Q,1,1,10,20` is a clean row of a pairs file, and also reads as a tick of 1,1 with the last fee left out. So a row that fills a header of known columns stands as written.
-No reader can do better: `X-Q,X,Q,2,5,1,10` under seven headings is, byte for byte, what a spreadsheet saves for a tick of 2, a lot of 5 and two fees. To refuse it is to refuse every clean pair with a whole tick and lot.
+[Usual ticks and lots](decimal-comma-in-a-full-row-of-pairs.md) later became an exception.
 
 **Test.** `InputFilesTest.aRowThatCanBeReadInTwoWaysIsRefused` and `aStrayCommaInAReplaceCannotChangeItsTarget`.

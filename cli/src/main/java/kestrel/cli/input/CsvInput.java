@@ -1,5 +1,6 @@
 package kestrel.cli.input;
 
+import java.util.function.BiPredicate;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -102,11 +103,11 @@ final class CsvInput {
         return places[column] >= 0;
     }
 
-    /** Whether the row has such a cell under a heading that is ignored. */
-    boolean ignoresCellLike(Pattern shape) {
+    /** Whether the row has such a heading and cell in a column that is ignored. */
+    boolean ignores(BiPredicate<String, String> wanted) {
         return IntStream.range(0, layout.names().size())
                 .filter(place -> !header.all().contains(layout.names().get(place)))
-                .anyMatch(place -> shape.matcher(cellAt(place)).matches());
+                .anyMatch(place -> wanted.test(layout.names().get(place), cellAt(place)));
     }
 
     private String use(int column, Use use) {
@@ -121,6 +122,11 @@ final class CsvInput {
     /** Valid until the next number is read. */
     Amount amount(int column) {
         return number(column, Use.AMOUNT);
+    }
+
+    /** A tick or a lot. */
+    Amount step(int column) {
+        return number(column, Use.STEP);
     }
 
     /** One of several in a cell that has been read as {@link #levels}. */

@@ -188,7 +188,7 @@ public final class ListingFiles {
     }
 
     private static BigDecimal size(CsvInput row, int column) {
-        BigDecimal size = row.amount(column).value();
+        BigDecimal size = row.step(column).value();
         if (size.signum() <= 0) {
             throw row.badValue(column, "is not positive");
         }

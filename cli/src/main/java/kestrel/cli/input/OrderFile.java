@@ -73,6 +73,8 @@ public final class OrderFile {
     private static final int WINDOW = HEADER.column("window_ms");
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
+    private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
+    private static final Pattern HEADING_OF_TIMES = Pattern.compile(".*(time|date|clock|hour|when|(created|sent)_?at).*");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };
@@ -164,7 +166,7 @@ public final class OrderFile {
         if (!row.hasColumn(BIDS) && !row.hasColumn(ASKS)) {
             // Its levels may be under other headings, and it would pull the ladder.
             throw row.badValue(ACTION, "needs a column bids or asks; for a pull, leave them empty");
-        } else if (!(row.hasColumn(BIDS) && row.hasColumn(ASKS)) && row.ignoresCellLike(LEVELS)) {
+        } else if (!(row.hasColumn(BIDS) && row.hasColumn(ASKS)) && row.ignores(OrderFile::mayBeLevels)) {
             throw row.badValue(
                     ACTION, "has levels under another heading than bids or asks; give the file both of those");
         }
@@ -172,6 +174,12 @@ public final class OrderFile {
         readLevels(row, BIDS, Side.BUY, ladder);
         readLevels(row, ASKS, Side.SELL, ladder);
         ladder.toQuote(account, id, order.request);
+    }
+
+    /** 10:30 is also a price and a quantity, and a spreadsheet saves 9:30 as 09:30, so only a heading shows a time of day. */
+    private static boolean mayBeLevels(String heading, String cell) {
+        boolean isTime = CLOCK.matcher(cell).matches() && HEADING_OF_TIMES.matcher(heading).matches();
+        return !isTime && LEVELS.matcher(cell).matches();
     }
 
     private static void readLevels(CsvInput row, int column, Side side, LadderReader ladder) {

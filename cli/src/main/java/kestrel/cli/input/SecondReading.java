@@ -1,5 +1,7 @@
 package kestrel.cli.input;
 
+import java.util.stream.IntStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,13 +28,21 @@ final class SecondReading {
     /** By place, what else each cell that the row has used could have held. */
     private final @Nullable Use[] uses;
 
-    /** @param mayBeCut given a cell and the next, joined by the separator */
-    record Use(Predicate<String> fits, Predicate<String> mayBeCut) {
+    /**
+     * @param mayBeCut given a cell and the next, joined by the separator
+     * @param isLikelyCut the same, for a row that seems to leave nothing out
+     */
+    record Use(Predicate<String> fits, Predicate<String> mayBeCut, Predicate<String> isLikelyCut) {
         static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
+        static final Use STEP = new Use(AMOUNT.fits.and(cell -> !cell.equals("0")), AMOUNT.mayBeCut, SecondReading::isUsualStep);
         static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
         static final Use LEVELS =
                 new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
         static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
+
+        Use(Predicate<String> fits, Predicate<String> mayBeCut) {
+            this(fits, mayBeCut, _ -> false);
+        }
 
         static Use name(Predicate<String> fits) {
             return new Use(fits, _ -> false);
@@ -56,21 +66,36 @@ final class SecondReading {
 
     /** Ends a row. Returns the place of a cell that may be the first half of one, if the row then means something else. */
     int findCut(List<String> cells) {
-        // A full row of the file's own columns leaves nothing out, or no file of numbers could be written.
-        boolean mayLackItsEnd = cells.size() < uses.length || ignored[uses.length - 1];
-        int cut = mayLackItsEnd ? search(cells) : NONE;
+        // Most full rows of whole numbers have a second reading, so only a likely one counts there.
+        boolean isFull = cells.size() >= uses.length && !ignored[uses.length - 1];
+        int cut = isFull && showsDecimalPoint(cells) ? NONE : search(cells, isFull);
         Arrays.fill(uses, null);
         return cut;
     }
 
-    private int search(List<String> cells) {
+    private boolean showsDecimalPoint(List<String> cells) {
+        return IntStream.range(0, uses.length)
+                .anyMatch(place -> Use.STEP.equals(uses[place]) && cells.get(place).contains("."));
+    }
+
+    /** Halves, quarters and eighths that divide a round number, such as 2,5 and 1,25. */
+    private static boolean isUsualStep(String joined) {
+        if (!joined.matches("[1-9][0-9]{0,3},[0-9]{1,3}")) {
+            return false;
+        }
+        BigDecimal eighths = new BigDecimal(joined.replace(',', '.')).multiply(BigDecimal.valueOf(8));
+        int count = eighths.intValue();
+        return eighths.stripTrailingZeros().scale() <= 0 && count % 8 != 0 && 80_000 % count == 0;
+    }
+
+    private int search(List<String> cells, boolean isFull) {
         boolean differs = false;
         for (int place = cells.size() - 1; place >= 0; place--) {
             Use use = uses[place];
             String next = place + 1 < cells.size() ? cells.get(place + 1) : "";
             if (!next.isEmpty() && (use != null || ignored[place])) {
                 boolean changes = differs || (use != null && !next.equals("0")) || isGrouped(use, cells.get(place));
-                if (changes && (use == null || use.mayBeCut.test(cells.get(place) + separator + next))) {
+                if (changes && (use == null ? !isFull : (isFull ? use.isLikelyCut : use.mayBeCut).test(cells.get(place) + separator + next))) {
                     return place;
                 }
             }

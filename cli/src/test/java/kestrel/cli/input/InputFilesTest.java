@@ -111,6 +111,22 @@ class InputFilesTest {
                 .hasMessageContaining(message);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2,5,1,10", "2,50,100,0", "1,25,10,4", "5,12,5,3"})
+    void aDecimalCommaInAUsualTickOrLotIsRefusedThoughTheRowLooksFull(String terms) {
+        assertThatThrownBy(() -> pairWithFees(terms)).hasMessageContaining("could be one cell or two");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.0,5,1,10", "1,1,10,20", "1,100,2,5", "1,1,5,10", "2,5,0,10", "0.01,1,25,40"})
+    void wholeTicksAndLotsCanBeListedWithFees(String terms) throws IOException {
+        assertThat(pairWithFees(terms).pairs()).hasSize(1);
+    }
+
+    private Listing pairWithFees(String terms) throws IOException {
+        return ListingFiles.read(null, file(PAIR_HEADER + ",maker_fee_bps,taker_fee_bps\nX-Q,X,Q," + terms + "\n"), 1, 1);
+    }
+
     @Test
     void aStrayCommaInAReplaceCannotChangeItsTarget() {
         String text = ORDER_HEADER.strip().replace("max_spend", "note") + "\n0,1,replace,9,BTC-USD,,,,12,50,3,7\n";
@@ -342,6 +358,13 @@ class InputFilesTest {
     @ValueSource(strings = {"101:2 102:5E-05", "1.01e+2:2"})
     void levelsWithAnExponentUnderAnotherHeadingAreRefusedToo(String offers) {
         assertThatThrownBy(() -> quotePlacesLevels("bids,offers", "99:1," + offers))
+                .hasMessageContaining("levels under another heading");
+    }
+
+    @Test
+    void aTimeOfDayIsNoLevelIfItsHeadingSaysSo() throws IOException {
+        assertThat(quotePlacesLevels("bids,local_time", "99:1,09:30")).containsExactly(true);
+        assertThatThrownBy(() -> quotePlacesLevels("bids,offers", "9:1,09:30"))
                 .hasMessageContaining("levels under another heading");
     }
 

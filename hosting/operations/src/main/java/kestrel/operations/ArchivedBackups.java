@@ -81,7 +81,7 @@ public final class ArchivedBackups {
         });
         // Nothing is deleted from a bucket, so its others need not be read.
         List<Item> finished = archive.canChangeFiles() ? shelf.finished() : List.of(taken);
-        pinStart(site, taken.manifest());
+        pinStart(site, twins, taken.manifest());
         pin(site, twins, finished.stream().map(Item::manifest).toList());
         announce(site, taken.manifest().note());
         BackupShelf.expired(finished, now, site.folder.spec().tuning()).stream()
@@ -214,12 +214,12 @@ public final class ArchivedBackups {
      * Without a record of requests, the archive would begin at the backup's end, after its lanes' snapshots. No restore needs what lies
      * between, so this waits for nobody.
      */
-    static void pinStart(Site site, Manifest backup) {
+    static void pinStart(Site site, List<String> twins, Manifest backup) {
         if (site.folder.spec().tuning().recordMicros() == 0) {
             List<Long> starts = backup.fundsParts().stream()
                     .map(part -> part.start().position())
                     .toList();
-            BackupPins pin = new BackupPins(List.of(new BackupPins.Pin(BackupPins.STARTS, starts)));
+            BackupPins pin = new BackupPins(twins.stream().map(twin -> new BackupPins.Pin(BackupPins.STARTS + twin, starts)).toList());
             Survey survey = site.survey();
             backup.fundsParts().stream()
                     .flatMap(part -> survey.copies(part.service()).stream())

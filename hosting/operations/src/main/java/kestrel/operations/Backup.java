@@ -89,7 +89,7 @@ public final class Backup {
      */
     public static Manifest take(Site site, Path path, @Nullable Path earlier) {
         Manifest manifest = copy(site, path, earlier, null);
-        ArchivedBackups.pinStart(site, manifest);
+        ArchivedBackups.pinStart(site, List.of(BackupPins.ELSEWHERE), manifest);
         if (site.survey().isOfStandby()) {
             ArchivedBackups.pin(site, List.of(BackupPins.ELSEWHERE), List.of(manifest));
             return manifest;

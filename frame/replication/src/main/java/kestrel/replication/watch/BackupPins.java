@@ -1,5 +1,7 @@
 package kestrel.replication.watch;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +26,7 @@ public record BackupPins(List<Pin> pins) {
     /** In place of a twin, for a standby's backups that are in no archive. The live site logs its own. */
     public static final String ELSEWHERE = "";
 
-    /** In place of a twin, for where the latest backups' logs start. A lane that is rebuilt from one replays from there. */
+    /** Before a twin or {@link #ELSEWHERE}, for where those backups' logs start. A lane that is rebuilt from one replays from there. */
     public static final String STARTS = "(starts)";
 
     static final BackupPins NONE = new BackupPins(List.of());
@@ -34,6 +36,11 @@ public record BackupPins(List<Pin> pins) {
 
     /** Where one backup leaves each partition's log. */
     public record Pin(String twin, List<Long> ends) {
+        /** A backup from before the partition needs it from its fork. */
+        private long end(int partition, ArchiveScope logged) {
+            return partition < ends.size() ? ends.get(partition) : logged.from();
+        }
+
         private long reach() {
             return ends.stream().mapToLong(Long::longValue).sum();
         }
@@ -70,12 +77,10 @@ public record BackupPins(List<Pin> pins) {
         NavigableSet<Long> archived = new TreeSet<>();
         NavigableSet<Long> all = new TreeSet<>(logged.backups());
         for (Pin pin : pins) {
-            // A backup from before the partition needs it from its fork.
-            long end = partition < pin.ends.size() ? pin.ends.get(partition) : logged.from();
-            if (pin.twin.equals(STARTS)) {
-                kept.add(end);
+            if (pin.twin.startsWith(STARTS)) {
                 continue;
             }
+            long end = pin.end(partition, logged);
             all.add(end);
             if (!pin.twin.equals(ELSEWHERE)) {
                 archived.add(end);
@@ -86,6 +91,10 @@ public record BackupPins(List<Pin> pins) {
         }
         Stream.of(all, archived)
                 .forEach(ends -> ends.reversed().stream().limit(KEPT).forEach(kept::add));
+        Set<String> wanted = new HashSet<>(Set.of(STARTS + ELSEWHERE));
+        pins.stream().filter(pin -> kept.contains(pin.end(partition, logged))).forEach(pin -> wanted.add(STARTS + pin.twin));
+        placement.settlement().forEach(twin -> wanted.add(STARTS + twin));
+        pins.stream().filter(pin -> wanted.contains(pin.twin)).forEach(pin -> kept.add(pin.end(partition, logged)));
         return new ArchiveScope(
                 logged.from(), List.copyOf(kept), archived.isEmpty() ? ArchiveScope.NO_BACKUP : archived.last());
     }

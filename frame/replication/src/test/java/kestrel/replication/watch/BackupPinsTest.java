@@ -52,6 +52,18 @@ class BackupPinsTest {
     }
 
     @Test
+    void theStartOfTheArchivesOwnBackupOutlivesLaterOnesElsewhere() {
+        BackupPins all = pins("gone", 10)
+                .with(pins(BackupPins.STARTS + "gone", 5))
+                .with(pins(BackupPins.STARTS + BackupPins.ELSEWHERE, 15, 25));
+        ArchiveScope logged = new ArchiveScope(0, List.of(20L, 30L));
+
+        assertThat(all.addTo(logged, PLACEMENT, 0)).isEqualTo(new ArchiveScope(0, List.of(5L, 10L, 15L, 20L, 25L, 30L), 10));
+        assertThat(all.with(pins("s", 20, 30)).with(pins(BackupPins.STARTS + "s", 12, 22)).addTo(logged, PLACEMENT, 0).backups())
+                .startsWith(12L);
+    }
+
+    @Test
     void aYoungerPartitionIsNeededFromItsFork() {
         assertThat(pins("s", 10)
                         .addTo(new ArchiveScope(25, List.of()), PLACEMENT, 1)

@@ -9,3 +9,5 @@
 **Fix.** It has checkpoints too. Its state is empty, so they cost next to nothing.
 
 **Test.** `LostShardTest.everyLaneIsRebuiltWithNoBackupThoughTheArchiveLacksTheLogsStart`.
+
+**Later.** A model found by reading that a restore left those checkpoints behind. It now inherits them (`EarlierRecordTest.theTransferLanesCheckpointsAreInherited`).

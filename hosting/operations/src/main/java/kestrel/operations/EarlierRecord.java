@@ -201,8 +201,8 @@ final class EarlierRecord {
         long segmentBytes = saved.tuning().get(Setting.SEGMENT_BYTES);
         logs().forEach((folder, start) ->
                 limits.put(folder + "-index", start.position() / segmentBytes * segmentBytes));
-        for (int shard = 0; shard < saved.shards(); shard++) {
-            limits.put(Checkpoints.FOLDER + "/" + ServiceNames.shard(shard), Stamp.micros(manifest.wholeStamp()));
+        for (int lane = 0; lane <= saved.shards(); lane++) {
+            limits.put(Checkpoints.FOLDER + "/" + ServiceNames.derived(lane, saved.shards()), Stamp.micros(manifest.wholeStamp()));
         }
         return limits;
     }

@@ -268,6 +268,15 @@ class EarlierRecordTest {
     }
 
     @Test
+    void theTransferLanesCheckpointsAreInherited() {
+        write("a", SHARD, 120, TAG);
+        String checkpoint = Checkpoints.FOLDER + "/transfers/" + "0".repeat(19) + "1.snapshot";
+        new FolderDisk(files).create("a/" + checkpoint).close();
+
+        assertThat(record("a").handTo(heir(), Long.MAX_VALUE).exists(checkpoint)).isTrue();
+    }
+
+    @Test
     void aLedgerThatBeginsAfterAGapIsNamedAndOnlyOneThatIsNowhereIsRefused() throws IOException {
         write("a", LEDGER, 120, TAG);
         Files.delete(ledgerFile("a", 0));

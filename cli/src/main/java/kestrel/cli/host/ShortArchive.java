@@ -1,5 +1,10 @@
 package kestrel.cli.host;
 
+import kestrel.runtime.Futures;
+import kestrel.audit.Patience;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +22,9 @@ import kestrel.runtime.FolderDisk;
 
 /** A file by which a stopping funds member tells {@code down} that it has not archived all. It outlasts a member that hangs. */
 final class ShortArchive {
+    /** The first step lists every file, which is slow in a large bucket. */
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+
     private ShortArchive() {}
 
     static void note(ClusterFolder folder, String name, boolean isShort) {
@@ -39,16 +47,27 @@ final class ShortArchive {
                                 FolderDisk.readOnly(folder.dataDir(name)),
                                 "",
                                 folder.file().id()))
-                        .filter(unread -> areShort.computeIfAbsent(unread, _ -> isShort(folder, unread)))
+                        .filter(unread -> areShort.computeIfAbsent(unread, _ -> isShort(folder, unread, LONGEST_SILENCE)))
                         .isPresent();
     }
 
-    private static boolean isShort(ClusterFolder folder, UnreadStretch unread) {
+    /** A network's file system blocks while its server is away, so another thread reads. */
+    static boolean isShort(ClusterFolder folder, UnreadStretch unread, Duration longestSilence) {
         String archive = "the archive of " + unread.service();
         Progress.say("reading " + archive + " from the last backup on");
+        AtomicLong steps = new AtomicLong();
+        CompletableFuture<OptionalLong> read = CompletableFuture.supplyAsync(
+                () -> unread.firstGap(new Folder(new ArchivePlace(folder).open(), "", folder.file().id()), steps::incrementAndGet),
+                Thread.ofPlatform().name("read-archive").daemon()::start);
+        Patience patience = new Patience(longestSilence);
+        while (!read.isDone()) {
+            if (!patience.waitMore(steps.get())) {
+                Progress.say(archive + " does not answer");
+                return true;
+            }
+        }
         try {
-            OptionalLong gap = unread.firstGap(new Folder(
-                    new ArchivePlace(folder).open(), "", folder.file().id()));
+            OptionalLong gap = Futures.join(read);
             gap.ifPresent(position -> Progress.say(archive + " is damaged or missing at position " + position));
             return gap.isPresent();
         } catch (UncheckedIOException e) {

@@ -31,10 +31,13 @@ public record UnreadStretch(String service, long from, long end) {
                 marks(data), FILE, new Encoder().text(service).varint(from).varint(end));
     }
 
-    /** Reads all of it in the archive with this top folder. */
-    public OptionalLong firstGap(Folder archive) {
+    /** Reads all of it in the archive with this top folder, and says so at each step. */
+    public OptionalLong firstGap(Folder archive, Runnable onProgress) {
         ArchivePolicy all = new ArchivePolicy(true, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0);
-        long gap = new ArchiveReader(Archive.ofTail(archive.in(service), "down")).firstGap(all, from, end, () -> true);
+        long gap = new ArchiveReader(Archive.ofTail(archive.in(service), "down")).firstGap(all, from, end, () -> {
+onProgress.run();
+return true;
+});
         return gap == ArchiveReader.NO_GAP ? OptionalLong.empty() : OptionalLong.of(gap);
     }
 

@@ -503,7 +503,7 @@ class FundsArchivingTest {
                 .host("a")
                 .post(() -> Objects.requireNonNull(a().store().archiver).finish(log(), a().visible(), 0));
         rig.await(() -> UnreadStretch.in(data).isPresent());
-        assertThat(UnreadStretch.in(data).orElseThrow().firstGap(new Folder(ofA, "", 1)))
+        assertThat(UnreadStretch.in(data).orElseThrow().firstGap(new Folder(ofA, "", 1), () -> {}))
                 .isEqualTo(isDamaged ? OptionalLong.of(last) : OptionalLong.empty());
 
         assertThat(isUnfinished()).isFalse();

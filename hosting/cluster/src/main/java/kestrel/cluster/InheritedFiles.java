@@ -157,9 +157,8 @@ public final class InheritedFiles {
             long verified = log(folder).write(start, end, heir, copy);
             DiskCopy.extend(from, Math.min(from.size(), Segments.HEADER_BYTES + end - start), copy);
             copy.sync();
-            // Only the ledger may have no holes.
-            return verified == end
-                    || (!folder.equals(ArchivePlace.LEDGER) && copy.size() == Segments.HEADER_BYTES + verified - start);
+            // What lies between its end and the next file is a gap in the log, and no damage to this one.
+            return copy.size() == Segments.HEADER_BYTES + verified - start;
         }
     }
 
@@ -167,7 +166,7 @@ public final class InheritedFiles {
     boolean isSound(String name, Folder heir) {
         Segments log = new Segments(heir);
         Cursor first = log.startCursor(number(name));
-        long end = end(heir.path(), log.starts(), number(name));
+        long end = Math.min(log.fileEnd(number(name)), end(heir.path(), log.starts(), number(name)));
         return first != null && log.scan(first, end, new Block(READ_BYTES)).position() == end;
     }
 

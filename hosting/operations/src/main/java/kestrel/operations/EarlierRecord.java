@@ -161,7 +161,7 @@ final class EarlierRecord {
         }
     }
 
-    /** Says where the ledger first fails to lead up to the backup's part. Only a thorough check reads more than its first and last files. */
+    /** Says where the ledger first fails to lead up to the backup's part. Unless it is thorough, it judges all but the first and last files by their sizes. */
     Optional<String> ledgerGap(boolean isThorough) {
         Cursor end = manifest.parts().getLast().start();
         if (!manifest.isInArchive()) {
@@ -171,7 +171,8 @@ final class EarlierRecord {
                             + ". A restore has every balance, and a ledger with that gap");
         }
         SegmentCopies ledger = inherited().log(ArchivePlace.LEDGER);
-        long lastFile = Objects.requireNonNullElse(ledger.starts().lower(end.position()), 0L);
+        long unbrokenEnd = inherited().stretches(ArchivePlace.LEDGER).endFrom(0);
+        long lastFile = Objects.requireNonNullElse(ledger.starts().lower(unbrokenEnd), 0L);
         Progress progress = new Progress("checking the archived ledger", end.position());
         Block block = new Block(0);
         Cursor at = Cursor.START;

@@ -208,6 +208,20 @@ class EarlierRecordTest {
     }
 
     @Test
+    void aSoundFileBeforeAGapIsNotCalledDamaged() throws IOException {
+        write("a", LEDGER, 120, TAG);
+        int end = Integer.parseInt(ledgerFile("a", 1).getFileName().toString().replace(".segment", ""));
+        // An archived file has no padding.
+        Files.write(ledgerFile("a", 0), Arrays.copyOf(Files.readAllBytes(ledgerFile("a", 0)), Segments.HEADER_BYTES + end));
+        Files.delete(ledgerFile("a", 1));
+
+        record("a").handTo(heir(), Long.MAX_VALUE);
+
+        assertThat(heir().credentialFile("inherited")).doesNotExist();
+        assertThat(record("a").ledgerGap(false).orElseThrow()).contains("missing at position " + end);
+    }
+
+    @Test
     void damageIsStillNamedIfTheRestoreCopiedEverything() throws IOException {
         write("a", LEDGER, 120, TAG);
         flip(ledgerFile("a", 1), 100);

@@ -1,5 +1,8 @@
 package kestrel.cli.host;
 
+import kestrel.pipeline.mesh.MessageType;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,13 +92,8 @@ public final class NodeCommand implements Runnable {
                 loop::note);
         if (role != Role.GATEWAY) {
             caretaker.start();
-            node.onStoredStatesAudit(answer -> Thread.ofPlatform()
-                    .name("audit")
-                    .daemon()
-                    .start(() -> {
-                        Encoder found = StoredStates.answer(folder);
-                        loop.post(() -> answer.accept(found));
-                    }));
+            node.onArchiveQuestion(MessageType.VERIFY_STORED_STATES, offLoop(loop, () -> StoredStates.answer(folder)));
+            node.onArchiveQuestion(MessageType.ASK_LEDGER_COPIED, offLoop(loop, () -> new Encoder().flag(caretaker.hasCopiedLedger())));
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {
@@ -133,6 +131,13 @@ public final class NodeCommand implements Runnable {
         } finally {
             left.complete(false);
         }
+    }
+
+    private static Consumer<Consumer<Encoder>> offLoop(EventLoop loop, Supplier<Encoder> read) {
+        return answer -> Thread.ofPlatform().name("read-archive").daemon().start(() -> {
+            Encoder found = read.get();
+            loop.post(() -> answer.accept(found));
+        });
     }
 
     private static boolean isAloneOnHost(ClusterFolder folder, String name) {

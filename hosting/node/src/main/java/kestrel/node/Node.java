@@ -155,9 +155,9 @@ public final class Node implements Agent {
         MemberReplacement.serve(mesh, leaders, starter);
     }
 
-    /** Has audits of the archive's backups and checkpoints answered. The answer must be given on the loop's thread. */
-    public void onStoredStatesAudit(Consumer<Consumer<Encoder>> auditor) {
-        mesh.onCall(MessageType.VERIFY_STORED_STATES, (_, answer) -> auditor.accept(answer));
+    /** Has a tool's question about the archive answered. The answer must be given on the loop's thread. */
+    public void onArchiveQuestion(MessageType question, Consumer<Consumer<Encoder>> reader) {
+        mesh.onCall(question, (_, answer) -> reader.accept(answer));
     }
 
     /** See {@link Leaders#onActive}. */

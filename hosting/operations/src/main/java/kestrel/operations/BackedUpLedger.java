@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.protocol.Decoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -31,14 +32,14 @@ record BackedUpLedger(Path backup, Folder root) {
 
     /** Where the ledger goes on, if every twin says that its archive is there and lacks the entries at a cursor. */
     static Optional<Cursor> afterGap(Site site, Cursor gap) {
-        // The twins also lack what is still in an earlier venue's archive, if that is only away.
-        if (new ArchivePlace(site.folder).open() instanceof HeirDisk heir
-                && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
+        List<String> twins = site.survey().wiring().venue().placement().settlement();
+        // They also lack what is still in an earlier venue's archive, if that is only away.
+        if (!twins.stream().allMatch(twin -> site.remote.call(twin, MessageType.ASK_LEDGER_COPIED, new Encoder(), Decoder::flag).orElse(false))) {
             return Optional.empty();
         }
         Encoder question = new Encoder().text(ServiceNames.SETTLEMENT).varint(Long.MAX_VALUE);
         gap.write(question);
-        List<Optional<Cursor>> answers = site.survey().wiring().venue().placement().settlement().stream()
+        List<Optional<Cursor>> answers = twins.stream()
                 .map(twin -> site.remote.call(twin, MessageType.READ_ARCHIVED, question, Rebuilds::lackingUpTo))
                 .toList();
         return answers.contains(Optional.<Cursor>empty())

@@ -75,6 +75,15 @@ public final class Caretaker {
         return out;
     }
 
+    /** Whether the archive is known to need no old one for its ledger. It blocks. */
+    public boolean hasCopiedLedger() {
+        try {
+            return !(new ArchivePlace(folder).open() instanceof HeirDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER));
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
     private void attempt(Runnable errand) {
         try {
             errand.run();

@@ -84,6 +84,27 @@ class ScheduledBackupTest {
     }
 
     @Test
+    void theTwinsAndNotTheCommandsHostSayWhetherAGapIsOne() throws IOException {
+        Path archive = files.resolve("old/archive");
+        try (TestCluster old = start("--set=restore_copy_bytes=0", "--set=backup_interval_ms=8000")) {
+            old.succeed("backup");
+            old.succeed("down");
+        }
+        Files.delete(archive.resolve("ledger/" + FIRST));
+        Invocation.in(files.resolve("new"), "restore", "--from=" + archive).output();
+        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            Path desk = copyOf(restored);
+            restored.succeed("up");
+            TestCluster.await(() -> !restored.succeed("archive").contains("for ledger"));
+
+            Invocation backup = Invocation.in(desk, "backup", "--to=" + files.resolve("saved"));
+
+            assertThat(backup.err()).contains("no twin has the ledger from position 0");
+            assertThat(backup.code()).isZero();
+        }
+    }
+
+    @Test
     void onlyTheCheckReadsAllOfTheLedgerAndARestoreNamesALostStart() throws IOException {
         try (TestCluster old = start("--set=backup_interval_ms=0", "--tls")) {
             assertThat(check().err()).contains("neither a backup nor an archive that has one");
@@ -139,12 +160,7 @@ class ScheduledBackupTest {
         try (TestCluster old = start("--set=backup_interval_ms=0")) {
             old.succeed("backup");
             old.succeed("down");
-            Path desk = files.resolve("desk");
-            try (Stream<Path> tree = Files.walk(old.folder.path())) {
-                for (Path file : tree.toList()) {
-                    Files.copy(file, desk.resolve(old.folder.path().relativize(file)));
-                }
-            }
+            Path desk = copyOf(old);
             old.succeed("up");
             Files.writeString(backups().getLast().resolve("manifest"), "bad");
 
@@ -198,6 +214,16 @@ class ScheduledBackupTest {
         TestCluster.await(() -> cluster.logOf("settlement-0", "settlement").snapshots().stream()
                 .anyMatch(kept -> kept.header().output().position() >= end));
         return cluster;
+    }
+
+    private Path copyOf(TestCluster stopped) throws IOException {
+        Path copy = files.resolve("desk");
+        try (Stream<Path> tree = Files.walk(stopped.folder.path())) {
+            for (Path file : tree.toList()) {
+                Files.copy(file, copy.resolve(stopped.folder.path().relativize(file)));
+            }
+        }
+        return copy;
     }
 
     private List<Path> backups() {

@@ -154,5 +154,7 @@ public enum MessageType {
     /** Has a process leave a sign in the archive that it uses. The answer is an {@code ArchiveSign}. */
     SIGN_ARCHIVE,
     /** Asks a copy of a log for its {@code Inventory} of the archived record. */
-    ASK_INVENTORY
+    ASK_INVENTORY,
+    /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
+    ASK_LEDGER_COPIED
 }

@@ -1,8 +1,5 @@
 package kestrel.cli.host;
 
-import kestrel.pipeline.mesh.MessageType;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.cli.gateway.GatewayDoors;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.warm.CleanStops;
@@ -26,6 +25,7 @@ import kestrel.metrics.Monitor;
 import kestrel.node.Node;
 import kestrel.operations.Caretaker;
 import kestrel.operations.StoredStates;
+import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
@@ -93,7 +93,9 @@ public final class NodeCommand implements Runnable {
         if (role != Role.GATEWAY) {
             caretaker.start();
             node.onArchiveQuestion(MessageType.VERIFY_STORED_STATES, offLoop(loop, () -> StoredStates.answer(folder)));
-            node.onArchiveQuestion(MessageType.ASK_LEDGER_COPIED, offLoop(loop, () -> new Encoder().flag(caretaker.hasCopiedLedger())));
+            node.onArchiveQuestion(
+                    MessageType.ASK_LEDGER_COPIED,
+                    offLoop(loop, () -> new Encoder().flag(caretaker.hasCopiedLedger())));
         }
         Address metrics = folder.member(name).endpoints().metrics();
         if (metrics != null) {

@@ -1,24 +1,24 @@
 package kestrel.cli.host;
 
-import kestrel.runtime.Futures;
-import kestrel.audit.Patience;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import kestrel.audit.Patience;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
 import kestrel.log.Folder;
 import kestrel.pipeline.UnreadStretch;
 import kestrel.runtime.FolderDisk;
+import kestrel.runtime.Futures;
 
 /** A file by which a stopping funds member tells {@code down} that it has not archived all. It outlasts a member that hangs. */
 final class ShortArchive {
@@ -47,7 +47,8 @@ final class ShortArchive {
                                 FolderDisk.readOnly(folder.dataDir(name)),
                                 "",
                                 folder.file().id()))
-                        .filter(unread -> areShort.computeIfAbsent(unread, _ -> isShort(folder, unread, LONGEST_SILENCE)))
+                        .filter(unread ->
+                                areShort.computeIfAbsent(unread, _ -> isShort(folder, unread, LONGEST_SILENCE)))
                         .isPresent();
     }
 
@@ -57,7 +58,12 @@ final class ShortArchive {
         Progress.say("reading " + archive + " from the last backup on");
         AtomicLong steps = new AtomicLong();
         CompletableFuture<OptionalLong> read = CompletableFuture.supplyAsync(
-                () -> unread.firstGap(new Folder(new ArchivePlace(folder).open(), "", folder.file().id()), steps::incrementAndGet),
+                () -> unread.firstGap(
+                        new Folder(
+                                new ArchivePlace(folder).open(),
+                                "",
+                                folder.file().id()),
+                        steps::incrementAndGet),
                 Thread.ofPlatform().name("read-archive").daemon()::start);
         Patience patience = new Patience(longestSilence);
         while (!read.isDone()) {

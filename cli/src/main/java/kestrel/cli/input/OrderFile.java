@@ -74,7 +74,8 @@ public final class OrderFile {
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
-    private static final Pattern HEADING_OF_TIMES = Pattern.compile(".*(time|date|clock|hour|when|(created|sent)_?at).*");
+    private static final Pattern HEADING_OF_TIMES =
+            Pattern.compile(".*(time|date|clock|hour|when|(created|sent)_?at).*");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };
@@ -178,7 +179,8 @@ public final class OrderFile {
 
     /** 10:30 is also a price and a quantity, and a spreadsheet saves 9:30 as 09:30, so only a heading shows a time of day. */
     private static boolean mayBeLevels(String heading, String cell) {
-        boolean isTime = CLOCK.matcher(cell).matches() && HEADING_OF_TIMES.matcher(heading).matches();
+        boolean isTime = CLOCK.matcher(cell).matches()
+                && HEADING_OF_TIMES.matcher(heading).matches();
         return !isTime && LEVELS.matcher(cell).matches();
     }
 

@@ -1,11 +1,11 @@
 package kestrel.cli.input;
 
-import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class SecondReading {
      */
     record Use(Predicate<String> fits, Predicate<String> mayBeCut, Predicate<String> isLikelyCut) {
         static final Use AMOUNT = new Use(NumberStyle::looksLikeNumber, CUT_AMOUNT.asMatchPredicate());
-        static final Use STEP = new Use(AMOUNT.fits.and(cell -> !cell.equals("0")), AMOUNT.mayBeCut, SecondReading::isUsualStep);
+        static final Use STEP =
+                new Use(AMOUNT.fits.and(cell -> !cell.equals("0")), AMOUNT.mayBeCut, SecondReading::isUsualStep);
         static final Use INTEGER = new Use(NumberStyle::looksLikeNumber, NumberStyle::isCommaGrouped);
         static final Use LEVELS =
                 new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
@@ -75,7 +76,8 @@ final class SecondReading {
 
     private boolean showsDecimalPoint(List<String> cells) {
         return IntStream.range(0, uses.length)
-                .anyMatch(place -> Use.STEP.equals(uses[place]) && cells.get(place).contains("."));
+                .anyMatch(place ->
+                        Use.STEP.equals(uses[place]) && cells.get(place).contains("."));
     }
 
     /** Halves, quarters and eighths that divide a round number, such as 2,5 and 1,25. */
@@ -95,7 +97,11 @@ final class SecondReading {
             String next = place + 1 < cells.size() ? cells.get(place + 1) : "";
             if (!next.isEmpty() && (use != null || ignored[place])) {
                 boolean changes = differs || (use != null && !next.equals("0")) || isGrouped(use, cells.get(place));
-                if (changes && (use == null ? !isFull : (isFull ? use.isLikelyCut : use.mayBeCut).test(cells.get(place) + separator + next))) {
+                if (changes
+                        && (use == null
+                                ? !isFull
+                                : (isFull ? use.isLikelyCut : use.mayBeCut)
+                                        .test(cells.get(place) + separator + next))) {
                     return place;
                 }
             }

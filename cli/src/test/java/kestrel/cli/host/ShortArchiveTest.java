@@ -22,11 +22,14 @@ class ShortArchiveTest {
     void anArchiveThatHangsCountsAsShort(@TempDir Path files) throws IOException, InterruptedException {
         ClusterFolder.create(files.resolve("k"), new ClusterPlan(Layout.SMALL), ListingFiles.small(1));
         ClusterFolder folder = ClusterFolder.open(files.resolve("k"));
-        Path pipe = Files.createDirectories(folder.archiveDir().resolve("funds-0")).resolve("0".repeat(20) + ".segment");
+        Path pipe =
+                Files.createDirectories(folder.archiveDir().resolve("funds-0")).resolve("0".repeat(20) + ".segment");
         // Opening a pipe blocks until it has a writer.
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
 
-        assertThat(ShortArchive.isShort(folder, new UnreadStretch("funds-0", 0, 100), Duration.ofSeconds(1))).isTrue();
+        assertThat(ShortArchive.isShort(folder, new UnreadStretch("funds-0", 0, 100), Duration.ofSeconds(1)))
+                .isTrue();
 
         new RandomAccessFile(pipe.toFile(), "rw").close();
     }

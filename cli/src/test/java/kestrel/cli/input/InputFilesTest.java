@@ -124,7 +124,8 @@ class InputFilesTest {
     }
 
     private Listing pairWithFees(String terms) throws IOException {
-        return ListingFiles.read(null, file(PAIR_HEADER + ",maker_fee_bps,taker_fee_bps\nX-Q,X,Q," + terms + "\n"), 1, 1);
+        return ListingFiles.read(
+                null, file(PAIR_HEADER + ",maker_fee_bps,taker_fee_bps\nX-Q,X,Q," + terms + "\n"), 1, 1);
     }
 
     @Test

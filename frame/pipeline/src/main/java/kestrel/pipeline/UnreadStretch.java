@@ -35,9 +35,9 @@ public record UnreadStretch(String service, long from, long end) {
     public OptionalLong firstGap(Folder archive, Runnable onProgress) {
         ArchivePolicy all = new ArchivePolicy(true, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0);
         long gap = new ArchiveReader(Archive.ofTail(archive.in(service), "down")).firstGap(all, from, end, () -> {
-onProgress.run();
-return true;
-});
+            onProgress.run();
+            return true;
+        });
         return gap == ArchiveReader.NO_GAP ? OptionalLong.empty() : OptionalLong.of(gap);
     }
 

@@ -219,7 +219,9 @@ public final class ArchivedBackups {
             List<Long> starts = backup.fundsParts().stream()
                     .map(part -> part.start().position())
                     .toList();
-            BackupPins pin = new BackupPins(twins.stream().map(twin -> new BackupPins.Pin(BackupPins.STARTS + twin, starts)).toList());
+            BackupPins pin = new BackupPins(twins.stream()
+                    .map(twin -> new BackupPins.Pin(BackupPins.STARTS + twin, starts))
+                    .toList());
             Survey survey = site.survey();
             backup.fundsParts().stream()
                     .flatMap(part -> survey.copies(part.service()).stream())

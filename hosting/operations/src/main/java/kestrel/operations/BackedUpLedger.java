@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.protocol.Decoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
-import kestrel.cluster.HeirDisk;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -19,6 +17,7 @@ import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
 /**
@@ -34,7 +33,10 @@ record BackedUpLedger(Path backup, Folder root) {
     static Optional<Cursor> afterGap(Site site, Cursor gap) {
         List<String> twins = site.survey().wiring().venue().placement().settlement();
         // They also lack what is still in an earlier venue's archive, if that is only away.
-        if (!twins.stream().allMatch(twin -> site.remote.call(twin, MessageType.ASK_LEDGER_COPIED, new Encoder(), Decoder::flag).orElse(false))) {
+        if (!twins.stream()
+                .allMatch(twin -> site.remote
+                        .call(twin, MessageType.ASK_LEDGER_COPIED, new Encoder(), Decoder::flag)
+                        .orElse(false))) {
             return Optional.empty();
         }
         Encoder question = new Encoder().text(ServiceNames.SETTLEMENT).varint(Long.MAX_VALUE);

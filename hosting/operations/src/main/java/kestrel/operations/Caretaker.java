@@ -78,7 +78,8 @@ public final class Caretaker {
     /** Whether the archive is known to need no old one for its ledger. It blocks. */
     public boolean hasCopiedLedger() {
         try {
-            return !(new ArchivePlace(folder).open() instanceof HeirDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER));
+            return !(new ArchivePlace(folder).open() instanceof HeirDisk heir
+                    && heir.pendingFolders().contains(ArchivePlace.LEDGER));
         } catch (RuntimeException _) {
             return false;
         }

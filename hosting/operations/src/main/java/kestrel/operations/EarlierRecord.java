@@ -203,7 +203,9 @@ final class EarlierRecord {
         logs().forEach((folder, start) ->
                 limits.put(folder + "-index", start.position() / segmentBytes * segmentBytes));
         for (int lane = 0; lane <= saved.shards(); lane++) {
-            limits.put(Checkpoints.FOLDER + "/" + ServiceNames.derived(lane, saved.shards()), Stamp.micros(manifest.wholeStamp()));
+            limits.put(
+                    Checkpoints.FOLDER + "/" + ServiceNames.derived(lane, saved.shards()),
+                    Stamp.micros(manifest.wholeStamp()));
         }
         return limits;
     }

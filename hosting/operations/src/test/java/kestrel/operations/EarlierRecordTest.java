@@ -212,7 +212,8 @@ class EarlierRecordTest {
         write("a", LEDGER, 120, TAG);
         int end = Integer.parseInt(ledgerFile("a", 1).getFileName().toString().replace(".segment", ""));
         // An archived file has no padding.
-        Files.write(ledgerFile("a", 0), Arrays.copyOf(Files.readAllBytes(ledgerFile("a", 0)), Segments.HEADER_BYTES + end));
+        Files.write(
+                ledgerFile("a", 0), Arrays.copyOf(Files.readAllBytes(ledgerFile("a", 0)), Segments.HEADER_BYTES + end));
         Files.delete(ledgerFile("a", 1));
 
         record("a").handTo(heir(), Long.MAX_VALUE);
@@ -287,7 +288,8 @@ class EarlierRecordTest {
         String checkpoint = Checkpoints.FOLDER + "/transfers/" + "0".repeat(19) + "1.snapshot";
         new FolderDisk(files).create("a/" + checkpoint).close();
 
-        assertThat(record("a").handTo(heir(), Long.MAX_VALUE).exists(checkpoint)).isTrue();
+        assertThat(record("a").handTo(heir(), Long.MAX_VALUE).exists(checkpoint))
+                .isTrue();
     }
 
     @Test

@@ -1,13 +1,13 @@
 package kestrel.replication.watch;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import kestrel.pipeline.ArchiveScope;
@@ -92,7 +92,9 @@ public record BackupPins(List<Pin> pins) {
         Stream.of(all, archived)
                 .forEach(ends -> ends.reversed().stream().limit(KEPT).forEach(kept::add));
         Set<String> wanted = new HashSet<>(Set.of(STARTS + ELSEWHERE));
-        pins.stream().filter(pin -> kept.contains(pin.end(partition, logged))).forEach(pin -> wanted.add(STARTS + pin.twin));
+        pins.stream()
+                .filter(pin -> kept.contains(pin.end(partition, logged)))
+                .forEach(pin -> wanted.add(STARTS + pin.twin));
         placement.settlement().forEach(twin -> wanted.add(STARTS + twin));
         pins.stream().filter(pin -> wanted.contains(pin.twin)).forEach(pin -> kept.add(pin.end(partition, logged)));
         return new ArchiveScope(

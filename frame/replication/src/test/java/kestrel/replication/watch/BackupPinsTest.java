@@ -58,8 +58,12 @@ class BackupPinsTest {
                 .with(pins(BackupPins.STARTS + BackupPins.ELSEWHERE, 15, 25));
         ArchiveScope logged = new ArchiveScope(0, List.of(20L, 30L));
 
-        assertThat(all.addTo(logged, PLACEMENT, 0)).isEqualTo(new ArchiveScope(0, List.of(5L, 10L, 15L, 20L, 25L, 30L), 10));
-        assertThat(all.with(pins("s", 20, 30)).with(pins(BackupPins.STARTS + "s", 12, 22)).addTo(logged, PLACEMENT, 0).backups())
+        assertThat(all.addTo(logged, PLACEMENT, 0))
+                .isEqualTo(new ArchiveScope(0, List.of(5L, 10L, 15L, 20L, 25L, 30L), 10));
+        assertThat(all.with(pins("s", 20, 30))
+                        .with(pins(BackupPins.STARTS + "s", 12, 22))
+                        .addTo(logged, PLACEMENT, 0)
+                        .backups())
                 .startsWith(12L);
     }
 

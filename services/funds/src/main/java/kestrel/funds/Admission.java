@@ -135,14 +135,13 @@ final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
-        if (request.isOfLadder()) {
-            return judgeForLadder(request);
-        }
-        Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
-        if (fault == null && !request.isPlain()) {
-            fault = TermsCheck.faultInOptions(request);
-        }
+        Reason fault = request.isOfLadder() ? judgeForLadder(request) : faultInOrder(request);
         return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
+    }
+
+    private @Nullable Reason faultInOrder(Request request) {
+        Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
+        return fault == null && !request.isPlain() ? TermsCheck.faultInOptions(request) : fault;
     }
 
     /** A quote must not fail, and so pull its ladder, for a guard that may have been lifted. */

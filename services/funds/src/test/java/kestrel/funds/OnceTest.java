@@ -119,6 +119,16 @@ class OnceTest extends Story {
     }
 
     @Test
+    void thatRejectionAlsoStandsForAProtectWhoseTermsAreBad() {
+        Request protect = new Request().protect(ANN, 1, venue.listing.pairs().size(), 5, 60_001).with(ONCE);
+        assertThat(answers(UnlistedPair.disguise(new Request().copyFrom(protect), "NEW"))).containsExactly("unknown_pair");
+        client.ask(new Call.Operate(
+                1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
+
+        assertThat(answers(protect)).containsExactly("repeated");
+    }
+
+    @Test
     void thatRejectionAlsoStandsForAnOrderWhoseTermsOrOptionsAreBad() {
         int next = venue.listing.pairs().size();
         RequestOptions badTime = ONCE.withExpiry(-1);

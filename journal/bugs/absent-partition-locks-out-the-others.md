@@ -10,7 +10,7 @@
 and counts only once the other partitions have confirmed the session. A named WebSocket still waits for the partitions of the accounts that it follows, so its `ready` means what it did for them.
 
 A FIX session whose tape lies in the absent partition has no safe answer: its sequence numbers and what it has been sent are known nowhere else. Its Logon is refused with the reason, and another `SenderCompID` can cancel its orders.
-Storing a session with its accounts was weighed, and not built. Its accounts can change or span partitions, so its name alone must still find it. And a first Logon could not rule out a tape in the absent partition.
+Sessions are [now stored with their accounts](fix-session-was-stored-apart-from-its-accounts.md).
 
 A read of an account with an open order ended as 504 after 10 s. The doors now refuse it as `results_pending` once funds has waited its 2 s. Most such reads are [now answered](reads-are-refused-while-a-partition-is-down.md).
 

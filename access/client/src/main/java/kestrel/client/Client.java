@@ -428,9 +428,9 @@ public final class Client implements Agent {
     }
 
     /** For the venue's own doors: one of the key's tapes, to be read and then perhaps taken over. */
-    public CompletableFuture<RemoteTape> openTape(long name, long pass) {
+    public CompletableFuture<RemoteTape> openTape(int partition, long name, long pass) {
         long writer = platform.random().nextLong();
-        return whenReady.thenCompose(first -> RemoteTape.open(calls, first.listing(), name, writer, pass));
+        return whenReady.thenCompose(_ -> RemoteTape.open(calls, partition, name, writer, pass));
     }
 
     /**

@@ -2,7 +2,7 @@ package kestrel.client;
 
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Listing;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 
@@ -17,6 +17,7 @@ public final class RemoteTape {
     private final long writer;
     private final long pass;
     private final TapeReply.Opened opened;
+    private boolean signpostMayHavePredecessor;
 
     private RemoteTape(Calls calls, int partition, long name, long writer, long pass, TapeReply.Opened opened) {
         this.calls = calls;
@@ -27,12 +28,7 @@ public final class RemoteTape {
         this.opened = opened;
     }
 
-    public static int partitionOf(long name, Listing listing) {
-        return Math.floorMod(name, listing.firstPartitions());
-    }
-
-    static CompletableFuture<RemoteTape> open(Calls calls, Listing listing, long name, long writer, long pass) {
-        int partition = partitionOf(name, listing);
+    static CompletableFuture<RemoteTape> open(Calls calls, int partition, long name, long writer, long pass) {
         return calls.make(
                         partition,
                         id -> new TapeCall.Open(id, name, TapeCall.Open.READER, pass, 0),
@@ -53,7 +49,8 @@ public final class RemoteTape {
                     if (taken.generation() == 0) {
                         throw new ClientException("at_capacity", "there is no room for another session of this key");
                     }
-                    return new RemoteTape(calls, partition, name, writer, pass, taken);
+                    return new RemoteTape(calls, partition, name, writer, pass, taken)
+                            .inheriting(signpostMayHavePredecessor);
                 });
     }
 
@@ -69,7 +66,36 @@ public final class RemoteTape {
         return new RemoteTape(others, partition, name, writer, pass, opened);
     }
 
-    int partition() {
+    /** Whether it holds only the number of the partition that has the real one. */
+    public boolean isSignpost() {
+        return opened.end() == TapeCall.SIGNPOST_BYTES;
+    }
+
+    public boolean mayBecomeSignpost() {
+        return opened.mayBecomeSignpost();
+    }
+
+    /** Makes it a signpost. Fails as {@code stale} if another writer has come first. */
+    public CompletableFuture<TapeReply.Appended> pointTo(RemoteTape real) {
+        Decoder bytes = new Decoder().wrap(new Encoder().i64(real.partition));
+        return takeOver().thenCompose(taken -> taken.append(0, bytes, true, 0, false, 0));
+    }
+
+    public CompletableFuture<Integer> readSignpost() {
+        return read(0).thenApply(bytes -> (int) bytes.i64());
+    }
+
+    /** Only the signpost's partition knows of all other keys' tapes of this name. */
+    public RemoteTape behind(RemoteTape signpost) {
+        return inheriting(signpost.mayHavePredecessor());
+    }
+
+    private RemoteTape inheriting(boolean mayHavePredecessor) {
+        signpostMayHavePredecessor = mayHavePredecessor;
+        return this;
+    }
+
+    public int partition() {
         return partition;
     }
 
@@ -89,7 +115,7 @@ public final class RemoteTape {
 
     /** Of an empty tape: whether another key for its accounts has one of this name, or may have had. */
     public boolean mayHavePredecessor() {
-        return opened.mayHavePredecessor();
+        return opened.mayHavePredecessor() || signpostMayHavePredecessor;
     }
 
     /** How long funds could let the tape be, when it was opened. */

@@ -96,7 +96,6 @@ final class OrderEntry {
         this.statusRequests = statusRequests;
         writeAhead = new WriteAhead(
                 context,
-                logon,
                 store.tape,
                 venue::noteSenders,
                 this::send,

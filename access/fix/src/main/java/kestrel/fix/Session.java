@@ -16,7 +16,6 @@ import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
-import kestrel.client.RemoteTape;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
 import kestrel.fix.wire.Fields;
@@ -87,7 +86,7 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
-    private boolean hasReadTape;
+    private @Nullable TapeSearch search;
     private boolean clientLoggedOut;
     private final CopyClock clock;
     private Markets markets;
@@ -355,7 +354,7 @@ final class Session implements SessionContext, Inbound.Listener {
             clientLoggedOut = false;
             connection.socket.close();
             enter(Stage.ENDING);
-        } else if (!hasReadTape && inStageNanos > AWAY_NANOS && isTapeAway()) {
+        } else if (inStageNanos > AWAY_NANOS && search != null && search.awaitsAbsentPartition()) {
             turnAway(TAPE_AWAY);
         } else if (stage == Stage.OPENING && inStageNanos > CROWDED_NANOS && crowding() != null) {
             turnAway("too_many_connections: " + crowding());
@@ -374,9 +373,7 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-        then(Answer.of(keeper.openTape(logon.name(), tapePass())), answer -> {
-            hasReadTape = true;
-            RemoteTape remote = answer.value();
+        search = new TapeSearch(this, keeper, logon, remote -> {
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
                 after(RETRY_DELAY, this::openTape);
             } else {
@@ -385,6 +382,7 @@ final class Session implements SessionContext, Inbound.Listener {
                 Tape.load(this, remote, copy -> withStore(copy, this::judge));
             }
         });
+        search.start();
     }
 
     /** Why no gateway has room for one of the clients that the Logon needs, or null. */
@@ -393,10 +391,6 @@ final class Session implements SessionContext, Inbound.Listener {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-    }
-
-    private boolean isTapeAway() {
-        return keeper.isAway(RemoteTape.partitionOf(logon.name(), markets.listing()));
     }
 
     private void withStore(@Nullable Tape tape, Consumer<MessageStore> sequel) {

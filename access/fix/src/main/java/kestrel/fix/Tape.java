@@ -92,7 +92,7 @@ final class Tape {
             RemoteTape taken = answer.value();
             if (answer.denial() == Reason.STALE) {
                 context.abort();
-            } else if (taken == null) {
+            } else if (taken == null || taken.isSignpost()) {
                 loaded.accept(null);
             } else if (taken.follows(remote) && taken.start() <= durable) {
                 remote = taken;
@@ -128,6 +128,10 @@ final class Tape {
     /** How long it can safely count on becoming. */
     long roomBytes() {
         return latest == null ? remote.roomBytes() : latest.roomBytes();
+    }
+
+    int partition() {
+        return remote.partition();
     }
 
     long start() {

@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
-import kestrel.client.RemoteTape;
 import kestrel.protocol.Action;
-import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,6 @@ final class WriteAhead {
     }
 
     private final SessionContext context;
-    private final Logon logon;
     private final Tape tape;
     private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
@@ -50,14 +47,12 @@ final class WriteAhead {
 
     WriteAhead(
             SessionContext context,
-            Logon logon,
             Tape tape,
             LongSupplier sendersEnd,
             BiConsumer<Ticket, Request> sender,
             BiConsumer<Ticket, Request> refuser) {
         this.refuser = refuser;
         this.context = context;
-        this.logon = logon;
         this.sendersEnd = sendersEnd;
         this.tape = tape;
         this.sender = sender;
@@ -107,8 +102,7 @@ final class WriteAhead {
 
     /** Whether the account's partition can be there while the tape's is away. */
     private boolean isApartFromTape(long account) {
-        Listing listing = context.markets().listing();
-        return listing.partitionOf(account) != RemoteTape.partitionOf(logon.name(), listing);
+        return context.markets().listing().partitionOf(account) != tape.partition();
     }
 
     /** The requests stay undecided, so the next connection asks for them again. */

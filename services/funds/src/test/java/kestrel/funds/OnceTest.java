@@ -120,8 +120,11 @@ class OnceTest extends Story {
 
     @Test
     void thatRejectionAlsoStandsForAProtectWhoseTermsAreBad() {
-        Request protect = new Request().protect(ANN, 1, venue.listing.pairs().size(), 5, 60_001).with(ONCE);
-        assertThat(answers(UnlistedPair.disguise(new Request().copyFrom(protect), "NEW"))).containsExactly("unknown_pair");
+        Request protect = new Request()
+                .protect(ANN, 1, venue.listing.pairs().size(), 5, 60_001)
+                .with(ONCE);
+        assertThat(answers(UnlistedPair.disguise(new Request().copyFrom(protect), "NEW")))
+                .containsExactly("unknown_pair");
         client.ask(new Call.Operate(
                 1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
 

@@ -185,6 +185,20 @@ class TapeTest extends Story {
         assertThat(exists(2)).isFalse();
     }
 
+    @Test
+    void aSignpostIsNeverDropped() {
+        int most = (int) SMALL.tapeBytes() / 4 / 8 * 6 / 8 * 8;
+        assertThat(look(1).mayBecomeSignpost()).isTrue();
+        session(1, TapeCall.SIGNPOST_BYTES, false);
+        venue.advanceMillis(Duration.ofHours(25).toMillis());
+
+        session(2, most, false);
+        assertThat(session(3, most, false)).isFalse();
+
+        assertThat(exists(1)).isTrue();
+        assertThat(look(4).mayBecomeSignpost()).isFalse();
+    }
+
     private String orderBehind(long generation, long position, long id) {
         client.call(new Call.RequireTape(client.session, client.epoch, NAME, generation, position));
         long number = client.send(buy(id, BTC_USD, 1, 1));
@@ -229,7 +243,8 @@ class TapeTest extends Story {
                         opened.roomBytes(),
                         opened.windowBytes(),
                         opened.nowMicros(),
-                        opened.mayHavePredecessor()));
+                        opened.mayHavePredecessor(),
+                        opened.mayBecomeSignpost()));
     }
 
     private boolean exists(long name) {

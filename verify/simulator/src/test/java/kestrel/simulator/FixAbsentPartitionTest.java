@@ -146,7 +146,7 @@ class FixAbsentPartitionTest extends FixScene {
 
     @Test
     void aMassCancelActsOnceAlthoughTheSessionIsStoredThere() {
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
+        ScriptedFirm firm = storedApartFromAccountTwo();
         firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
         firm.send(massCancel("777"));
@@ -211,12 +211,57 @@ class FixAbsentPartitionTest extends FixScene {
 
     @Test
     void aReplaceDoesNotOvertakeACopyOfAMassCancel() {
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
+        ScriptedFirm firm = storedApartFromAccountTwo();
         firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
         firm.hangUp();
         firm.note(massCancel("KILL")).note(replace("r", "a", 2, "11"));
 
         firm.logOn(1, "|9002=2").expectOnly("35=r|531=7", "150=4|11=a", "35=9|11=r|58=too_late*");
+    }
+
+    @Test
+    void aSessionOfOnePartitionsAccountsNeedsNoOther() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2,4");
+        firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
+        stopPartition();
+
+        firm.send("35=1|112=there").expect("35=0|112=there");
+        firm.logOn(1, "|9002=2,4").send(massCancel("KILL")).expect("35=r|531=7");
+
+        assertThat(cluster.isLive()).isFalse();
+        await(cluster::isLive);
+        firm.expectOnly("150=4|11=a");
+    }
+
+    @Test
+    void itsNameStillFindsItUnderOtherAccounts() {
+        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
+        firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
+        firm.standby().dial(1, "|9002=3").expect("35=5|58=a session's accounts change only*");
+        firm.logOut();
+        bobSells(1, 10);
+
+        firm.logOn(1, "|141=Y").expectOnly("150=F|11=a");
+    }
+
+    @Test
+    void twoFirstLogonsWithDifferentAccountsMakeOneSession() {
+        for (int step = 0; step < 60; step++) {
+            ScriptedFirm early = firm("RACER-" + step).dial(0, "|141=Y|9002=2");
+            world.runFor(Duration.ofNanos(step * 100_000L));
+            ScriptedFirm later = early.standby().dial(1, "|141=Y|9002=3");
+            run(200);
+
+            early.logOn(0, "|141=Y|9002=2").sync();
+            later.dial(1, "|9002=3").expect("35=5|58=a session's accounts change only*");
+        }
+    }
+
+    @Test
+    void aFirstLogonDoesWithoutItsAccountsPartition() {
+        stopPartition();
+
+        storedIn(0, "KESTREL").logOn(0, "|9002=3").send(buy("a", 3, 1, 10)).expect("58=shard_recovering*");
     }
 
     @Test
@@ -253,6 +298,11 @@ class FixAbsentPartitionTest extends FixScene {
         return firm;
     }
 
+    private ScriptedFirm storedApartFromAccountTwo() {
+        return storedIn(1, "KESTREL").logOn(0, "").logOn(0, "|141=Y|9002=2");
+    }
+
+    /** Unless its first Logon names only another partition's accounts. */
     private ScriptedFirm storedIn(int partition, String target) {
         return IntStream.range(0, 100)
                 .mapToObj(each -> new ScriptedFirm(world, "FIRM-" + each, target))

@@ -66,6 +66,7 @@ public sealed interface Reply
                         in.varint(),
                         in.varint(),
                         in.varint(),
+                        in.flag(),
                         in.flag());
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
             case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());

@@ -13,6 +13,9 @@ public sealed interface TapeCall extends Call {
     int MAX_PIECE_BYTES = 256 << 10;
     long MAX_TAPE_BYTES = 128 << 20;
 
+    /** A tape that ends here, and is not idle, says where its session is stored. Funds keeps it for as long as its key. */
+    int SIGNPOST_BYTES = ALIGNMENT;
+
     long callId();
 
     long name();

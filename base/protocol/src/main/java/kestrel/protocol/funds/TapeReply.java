@@ -13,7 +13,8 @@ public sealed interface TapeReply extends Reply {
      * @param roomBytes as in {@link Appended}
      * @param windowBytes as in {@link Appended}
      * @param nowMicros the venue's time
-     * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
+     * @param mayHavePredecessor for an empty tape or a signpost: whether another key for its accounts has one of this name, or may have had
+     * @param mayBecomeSignpost whether there is no such tape, and room for one that is never dropped
      */
     record Opened(
             long callId,
@@ -24,7 +25,8 @@ public sealed interface TapeReply extends Reply {
             long roomBytes,
             long windowBytes,
             long nowMicros,
-            boolean mayHavePredecessor)
+            boolean mayHavePredecessor,
+            boolean mayBecomeSignpost)
             implements TapeReply {
         static final int TYPE = 48;
 
@@ -39,7 +41,8 @@ public sealed interface TapeReply extends Reply {
                     .varint(roomBytes)
                     .varint(windowBytes)
                     .varint(nowMicros)
-                    .flag(mayHavePredecessor);
+                    .flag(mayHavePredecessor)
+                    .flag(mayBecomeSignpost);
         }
     }
 

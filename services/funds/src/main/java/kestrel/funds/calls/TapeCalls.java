@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class TapeCalls {
     public static final int MAX_TAPES_OF_KEY = 4096;
     private static final int MAX_TAPES = 1 << 16;
+
+    /** Signposts are never dropped, so they get only one part in this many of either number. */
+    private static final int SIGNPOST_PART = 4;
     /** One key may have one part in this many of the room. */
     static final int KEY_PART = 4;
     /** While orders are refused, enough for sessions to log on and hear of their cancels. */
@@ -149,7 +152,19 @@ public final class TapeCalls {
                 roomOf(keyTag, tape),
                 windowBytes(bytesByKey.get(keyTag)),
                 context.micros(),
-                tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()));
+                tapes.sealed(tape) <= TapeCall.SIGNPOST_BYTES && mayHavePredecessor(caller, call.name()),
+                tape == NONE && hasRoomForSignpost(keyTag));
+    }
+
+    private boolean hasRoomForSignpost(long keyTag) {
+        return countsByKey.get(keyTag) < MAX_TAPES_OF_KEY / SIGNPOST_PART
+                && tapes.size() < MAX_TAPES / SIGNPOST_PART
+                && !isTight(bytesByKey.get(keyTag));
+    }
+
+    private boolean isTight(long keyBytes) {
+        return Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
+                || budget.isTight(keyBytes, tapes.bytes());
     }
 
     private long windowBytes(long keyBytes) {
@@ -203,7 +218,9 @@ public final class TapeCalls {
     }
 
     private boolean isOutOfUse(int tape) {
-        return tapes.isIdle(tape) || tapes.usedMicros(tape) < context.micros() - ABANDONED_MICROS;
+        return tapes.isIdle(tape)
+                || (tapes.usedMicros(tape) < context.micros() - ABANDONED_MICROS
+                        && tapes.sealed(tape) != TapeCall.SIGNPOST_BYTES);
     }
 
     /** A revoked key's tapes have gone, so it may have had any. */
@@ -308,10 +325,8 @@ public final class TapeCalls {
             }
             addBytes(tapes.keyTag(tape), tapes.length(tape) - before, tapes.keptBytes(tape) - keptBefore);
         }
-        boolean tight =
-                Math.max(tapes.bytes(), keyBytes * KEY_PART) > capacity.limits().tapeBytes() / 2
-                        || budget.isTight(keyBytes, tapes.bytes());
-        return new TapeReply.Appended(call.callId(), tight, windowBytes(keyBytes), roomOf(tapes.keyTag(tape), tape));
+        return new TapeReply.Appended(
+                call.callId(), isTight(keyBytes), windowBytes(keyBytes), roomOf(tapes.keyTag(tape), tape));
     }
 
     private @Nullable Reason obstacle(int tape, TapeCall.Append call) {

@@ -59,6 +59,8 @@ public final class FundsReplica extends Replica {
     /** Null unless its site is a standby that has not been promoted. */
     private @Nullable StandbyMember standby;
 
+    private long movesAsStandby;
+
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
 
@@ -335,6 +337,11 @@ public final class FundsReplica extends Replica {
     }
 
     private Newcomer.Outcome follow(StandbyMember member) {
+        if (movesAsStandby != group.ownMoves()) {
+            // Only a live site that still commits shows that nobody has voted under its name.
+            movesAsStandby = group.ownMoves();
+            member.onClosing();
+        }
         if (!member.step(group.host.platform().nanos())) {
             return Newcomer.Outcome.WAITS;
         }

@@ -238,6 +238,6 @@ final class Newcomer {
         log.log.flush();
         group.reached(RarePath.LOG_FORKED);
         group.note("has the fork of partition " + split.from() + ", and goes on by itself from " + log.log.end());
-        return split.witnesses().contains(steps.life) ? Outcome.FOUNDS : Outcome.RECOVERS;
+        return split.witnesses().contains(steps.life()) ? Outcome.FOUNDS : Outcome.RECOVERS;
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What each funds member tells the others while a partition is being added.
  *
  * @param split the {@link Split#version} that it speaks of
- * @param life drawn when the process started
+ * @param life see {@link SplitSteps#life}
  * @param ready for a member that is copying, whether it has caught up; for any other, whether it leads, and after the
  *     copying also whether its partition has committed the division of the accounts
  * @param start where the new partition's own log starts, if the member knows

@@ -32,9 +32,7 @@ final class SplitSteps {
 
     private record Heard(SplitReport report, long atNanos) {}
 
-    /** Tells this run of the process from any other. */
-    final long life;
-
+    private final long run;
     private final Group group;
     private final Leaders leaders;
     private final Map<String, Heard> heard = new HashMap<>();
@@ -46,10 +44,15 @@ final class SplitSteps {
     SplitSteps(Group group, Leaders leaders) {
         this.group = group;
         this.leaders = leaders;
-        life = group.partition == 0 ? 0 : group.host.platform().random().nextLong();
+        run = group.partition == 0 ? 0 : group.host.platform().random().nextLong();
         Decoder saved = RecordFile.read(group.host.folder(""), START_FILE);
         start = saved == null ? null : Origin.read(saved);
         group.host.mesh().on(MessageType.SPLIT_REPORT, (from, message) -> hear(from.peer(), SplitReport.read(message)));
+    }
+
+    /** Tells this run of the process from any other, and from itself before another machine had its name. */
+    long life() {
+        return run + group.ownMoves();
     }
 
     /** Blocks until it is durable. Nothing else says where the fork was, until the venue does. */
@@ -94,7 +97,7 @@ final class SplitSteps {
                 split.version(),
                 split.stage(),
                 group.partition,
-                life,
+                life(),
                 ready,
                 split.partition() == group.partition ? start : null);
         hear(group.name(group.self), report);

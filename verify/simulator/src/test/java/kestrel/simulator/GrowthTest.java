@@ -153,6 +153,29 @@ class GrowthTest {
         market.requireService();
     }
 
+    /** The machine that had its name meanwhile may have voted. */
+    @Test
+    void aNewMemberThatIsGivenItsNameBackRecoversBeforeItVotes() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.FORKING));
+        Machine away = members.getFirst();
+        members.stream().skip(1).forEach(Machine::destroy);
+        market.cluster.machines.forEach(other -> market.world.network().cutBothWays(away.host, other.host));
+        market.world.network().reset(away.host, 1);
+        market.operate(new Enrol(away.process.movedTo(new Address("elsewhere", 1), "zone").enrolment()));
+        market.operate(new Enrol(away.process.enrolment()));
+        market.pass(1);
+        assertThat(market.world.rarePaths()).doesNotContainKey(RarePath.LOG_FORKED);
+
+        market.world.network().healAll();
+        market.within(10, () -> market.world.rarePaths().containsKey(RarePath.LOG_FORKED));
+        market.pass(1);
+
+        assertThat(new Copy(ServiceNames.funds(1), away).status().orElseThrow().waitsFor())
+                .contains("waiting to hear from");
+    }
+
     @Test
     void aMemberThatStaysAwayCallsThePartitionOffWithNoRefusal() {
         Market market = new Market(1);

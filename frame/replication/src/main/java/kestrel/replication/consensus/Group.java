@@ -189,6 +189,11 @@ public final class Group {
         return incarnations;
     }
 
+    /** How often this member's name is known to have moved. Another machine may have voted under it since that was lower. */
+    public long ownMoves() {
+        return incarnations().get(self).number();
+    }
+
     public int indexOf(Link link) {
         return names.indexOf(link.peer());
     }

@@ -278,7 +278,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         announcer.setStalled(triage.lacksPartition());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
-            replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
+            boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
+            replacement.step(heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
             if (hasMoved()) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a spare's machine take the place of a funds member that stays out and silent. The leader moves the member there as an operator
  * would, and the spare starts it once both other members know the new address. Each look decides afresh, so any leader can go on.
+ * With no leader, either survivor finishes a move, since there may be none until the successor runs.
  */
 public final class MemberReplacement {
     private static final long LOOK_NANOS = 1_000_000_000;
@@ -85,8 +86,8 @@ public final class MemberReplacement {
         });
     }
 
-    /** {@code membership} is {@link Membership#ALL} unless this member leads. */
-    public void step(Membership membership, long stateBytes, long nowNanos) {
+    /** {@code membership} is {@link Membership#ALL} while this member follows a leader, or takes no part. */
+    public void step(Membership membership, boolean leads, long stateBytes, long nowNanos) {
         String name = group.name(membership.member());
         if (membership.phase() != Membership.Phase.OUT || mesh.link(name).isOpen()) {
             lostAt = NEVER;
@@ -100,7 +101,7 @@ public final class MemberReplacement {
         long patience = group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS);
         boolean isBeingMoved = leaders.relocations().stream()
                 .anyMatch(move -> move.successor().name().equals(name));
-        if (nowNanos - lostAt < patience || nowNanos < lookAt || isBeingMoved) {
+        if (nowNanos - lostAt < patience || nowNanos < lookAt || (leads ? isBeingMoved : incarnation.number() == 0)) {
             return;
         }
         lookAt = nowNanos + LOOK_NANOS;
@@ -111,7 +112,11 @@ public final class MemberReplacement {
                 .findFirst();
         if (beside.isPresent()) {
             startOnceKnown(lost, beside.get());
-        } else if (nowNanos - awaitedSince < patience) {
+        }
+        if (beside.isPresent() || !leads) {
+            return;
+        }
+        if (nowNanos - awaitedSince < patience) {
             note(name + " has a new address, and has yet to start there");
         } else if (spares.isEmpty()) {
             note("no spare can take the place of " + name

@@ -1,5 +1,9 @@
 package kestrel.replication.watch;
 
+import kestrel.protocol.Enrolment;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -40,35 +44,32 @@ class MemberReplacementTest {
                     .toList(),
             Tuning.DEFAULT);
 
-    private record Healer(Mesh mesh, Leaders leaders, Census census, MemberReplacement replacement) implements Agent {
+    private record Healer(Mesh mesh, Leaders leaders, Census census, MemberReplacement replacement, BooleanSupplier leads) implements Agent {
         @Override
         public long step(long nowNanos) {
             census.step(nowNanos);
-            replacement.step(new Membership(Membership.Phase.OUT, 2), 0, nowNanos);
+            replacement.step(new Membership(Membership.Phase.OUT, 2), leads.getAsBoolean(), 0, nowNanos);
             return mesh.step(nowNanos);
         }
     }
 
     private final World world = new World(1);
+    private final List<String> startedAt = new ArrayList<>();
+    private boolean leads = true;
     private final Healer leader = world.host("a").start(platform -> {
         Mesh mesh = new Mesh(platform, SPEC, "a");
         mesh.listen();
         Host host = new Host(mesh, world.host("a").disk());
         Leaders leaders = new Leaders(mesh);
         Census census = new Census(host, leaders);
-        return new Healer(mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census));
+        return new Healer(mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census), () -> this.leads);
     });
 
     @Test
     void aMachineThatAnOperatorHasNamedGetsTheWholeTimeToStart() {
         startSpare();
         world.runFor(Duration.ofSeconds(50));
-        Placement moved = new Placement(Collections.nCopies(3, List.of("one", "other")))
-                .withEnrolled(List.of(
-                        SPEC.process("c").movedTo(new Address("d", 1), "d").enrolment()));
-        world.host("a")
-                .post(() -> leader.leaders()
-                        .offer(1, new Venue(2, new Listing(1, 1, List.of(), List.of()), List.of(), moved)));
+        offer(List.of(SPEC.process("c").movedTo(new Address("d", 1), "d").enrolment()));
 
         world.runFor(Duration.ofSeconds(55));
         assertThat(leader.mesh().spec().process("c").address().host()).isEqualTo("d");
@@ -76,11 +77,52 @@ class MemberReplacementTest {
         assertThat(leader.mesh().spec().process("c").address().host()).isEqualTo("spare");
     }
 
+    @Test
+    void withNoLeaderAMoveIsFinishedOnceTheOtherSurvivorKnowsOfIt() {
+        startSpare();
+        offer(List.of());
+        assertThat(world.runUntil(() -> !leader.leaders().relocations().isEmpty(), Duration.ofSeconds(70))).isTrue();
+        leads = false;
+        AtomicReference<String> known = new AtomicReference<>("c:1");
+        world.host("b").<Agent>start(platform -> {
+            Mesh mesh = new Mesh(platform, SPEC, "b");
+            mesh.listen();
+            mesh.onCall(MessageType.ASK_ADDRESS, (_, answer) -> answer.accept(new Encoder().text(known.get())));
+            return mesh;
+        });
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(startedAt).isEmpty();
+
+        known.set("spare:1");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(startedAt).containsOnly("spare");
+    }
+
+    @Test
+    void withNoLeaderNoMoveIsBegun() {
+        leads = false;
+        startSpare();
+        world.runFor(Duration.ofSeconds(200));
+        assertThat(leader.leaders().relocations()).isEmpty();
+    }
+
+    private void offer(List<Enrolment> enrolled) {
+        Placement placement = new Placement(Collections.nCopies(3, List.of("one", "other"))).withEnrolled(enrolled);
+        world.host("a")
+                .post(() -> leader.leaders()
+                        .offer(1, new Venue(2, new Listing(1, 1, List.of(), List.of()), List.of(), placement)));
+    }
+
     private void startSpare() {
         world.host("spare").<Agent>start(platform -> {
             Mesh mesh = new Mesh(platform, SPEC, "spare");
             mesh.listen();
-            mesh.onCall(MessageType.HOST_MEMBER, (_, answer) -> answer.accept(new Encoder().text("")));
+            mesh.onCall(MessageType.HOST_MEMBER, (question, answer) -> {
+                if (question.flag()) {
+                    startedAt.add(Enrolment.read(question).host());
+                }
+                answer.accept(new Encoder().text(""));
+            });
             Link link = mesh.link("a");
             mesh.onLinkChange(_ -> {
                 Encoder message = link.begin(MessageType.HEALTH);

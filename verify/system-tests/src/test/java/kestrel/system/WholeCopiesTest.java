@@ -184,7 +184,7 @@ class WholeCopiesTest {
             TestCluster.await(() -> {
                 Invocation asked = cluster.run("ready-to-stop", "funds-0", "--timeout=0.2");
                 assertThat(asked.err()).contains("in vain");
-                return asked.err().contains("cannot read part of the funds log in its archive");
+                return asked.err().contains("cannot read part of the funds log in its archive, or cannot add to it");
             });
             assertThat(cluster.run("down").err()).contains("could not archive");
             assertThat(cluster.handle.processes().isAllDown()).isTrue();

@@ -8,6 +8,6 @@ Found by a model tester that had not written the code.
 
 **Fix.** The command gives the address to each survivor that lacks it, before it writes the cluster file. A member with an empty disk takes answers only from members that dial its machine. Comparing addresses would fail behind proxies.
 
-**Test.** `ReplacedMachineTest.itsSuccessorWaitsIfNeitherOtherKnows`. The command's half was checked only by the tester's script.
+**Tests.** `ReplacedMachineTest.itsSuccessorWaitsIfNeitherOtherKnows`, and `LostMemberTest.theSurvivorsInASecondPartitionAreToldAlthoughTheyAreCutFromTheFirst`.
 
 **Cost.** `process replace` of a member always needs both others to answer.

@@ -27,11 +27,10 @@ public final class RestartCommands {
 
         @Override
         public void run() {
-            int chosen = partition != -1
-                    ? partition
-                    : to.isEmpty() ? 0 : options.dir.open().member(to).partition();
-            options.change(site ->
-                    System.out.println(Restarts.handOver(site, chosen, to) + " leads funds partition " + chosen));
+            options.change(site -> {
+                int chosen = partition != -1 ? partition : to.isEmpty() ? 0 : site.process(to).partition();
+                System.out.println(Restarts.handOver(site, chosen, to) + " leads funds partition " + chosen);
+            });
         }
     }
 

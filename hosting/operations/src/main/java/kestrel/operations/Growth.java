@@ -77,13 +77,13 @@ public final class Growth {
     private void log(ProcessSpec process) {
         try {
             if (!site.withClient(BlockingClient::venue).placement().enrolled().contains(process.enrolment())) {
-                site.operate(new Enrol(process.enrolment()));
+                site.operateInTime(new Enrol(process.enrolment()));
             }
         } catch (ClientException e) {
             if (!e.timedOut() || Site.leader(site.survey(), 0).isEmpty()) {
                 throw e;
             }
-            // The last gateway may be what is lost.
+            // The last gateway may be what is lost, or another partition may be cut off from the first.
             LostMember.tellLeader(site, process);
         }
     }

@@ -1,5 +1,7 @@
 package kestrel.operations;
 
+import kestrel.client.ClientOptions;
+import java.util.Collections;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,7 @@ import kestrel.runtime.FolderDisk;
 /** A running cluster as an operator has it: its folder, its processes, and the operator's key. Every call blocks. */
 public final class Site implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration LONGEST_TRY = Duration.ofMinutes(1);
 
     final Cluster cluster;
     final ClusterFolder folder;
@@ -52,6 +55,12 @@ public final class Site implements AutoCloseable {
 
     Venue operate(Operation operation) {
         return withClient(client -> client.operate(operation));
+    }
+
+    /** For an action that has another way if it times out, and so need not wait longer than the site does. */
+    void operateInTime(Operation operation) {
+        Duration limit = Collections.min(List.of(timeout, LONGEST_TRY));
+        var _ = withClient(options(folder).callTimeout(limit), client -> client.operate(operation));
     }
 
     /** Lists what was done among the operators' actions. A server can do some things without the key that this takes. */
@@ -80,8 +89,15 @@ public final class Site implements AutoCloseable {
     }
 
     static <T> T withClient(ClusterFolder folder, Function<BlockingClient, T> use) {
-        try (BlockingClient client = BlockingClient.connect(
-                folder.clientOptions(folder.operator(), 0).accounts(Accounts.none()), CONNECT_TIMEOUT, _ -> {})) {
+        return withClient(options(folder), use);
+    }
+
+    private static ClientOptions options(ClusterFolder folder) {
+        return folder.clientOptions(folder.operator(), 0).accounts(Accounts.none());
+    }
+
+    private static <T> T withClient(ClientOptions options, Function<BlockingClient, T> use) {
+        try (BlockingClient client = BlockingClient.connect(options, CONNECT_TIMEOUT, _ -> {})) {
             T result = use.apply(client);
             client.endSession();
             return result;
@@ -114,7 +130,8 @@ public final class Site implements AutoCloseable {
         return FolderEdits.current(folder, survey().wiring().venue().placement());
     }
 
-    ProcessSpec process(String name) {
+    /** As the funds log has it, since this host's cluster file may be older. */
+    public ProcessSpec process(String name) {
         return processes().stream()
                 .filter(process -> process.name().equals(name))
                 .findFirst()

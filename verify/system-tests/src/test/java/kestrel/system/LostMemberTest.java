@@ -1,5 +1,9 @@
 package kestrel.system;
 
+import kestrel.replication.Relocations;
+import kestrel.runtime.FolderDisk;
+import kestrel.log.Folder;
+import kestrel.cluster.ailment.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +109,26 @@ class LostMemberTest {
             try (TestCluster returned = new TestCluster(ClusterFolder.open(lostMachine))) {
                 assertThatThrownBy(() -> returned.handle.start(List.of(LOST), Duration.ofMinutes(5)))
                         .hasMessageContaining("has been replaced");
+            }
+        }
+    }
+
+    @Test
+    void theSurvivorsInASecondPartitionAreToldAlthoughTheyAreCutFromTheFirst() {
+        try (TestCluster cluster = new TestCluster(dir, "--tls", "--partitions=2", "--set=ailments=1")) {
+            cluster.upAndFund();
+            List<String> survivors = List.of("funds-3", "funds-4");
+            cluster.succeed("hand-over", "--to=funds-3");
+            cluster.handle.processes().kill(List.of("funds-5"));
+            List<String> first = cluster.folder.spec().members(0);
+            survivors.forEach(name -> Ailment.cut(first).inflict(cluster.folder, name));
+            first.forEach(name -> Ailment.cut(survivors).inflict(cluster.folder, name));
+
+            cluster.succeed("process replace", "funds-5", "--host=0.0.0.0", "--timeout=30");
+
+            for (String name : survivors) {
+                Folder data = new Folder(new FolderDisk(cluster.folder.dataDir(name)), "", cluster.folder.file().id());
+                assertThat(Relocations.read(data).incarnation("funds-5").address()).startsWith("0.0.0.0:");
             }
         }
     }

@@ -161,6 +161,9 @@ inline forgetWhatIsSpent() {
     }
 }
 
+/* Whichever of the two stands or leads, its vote and its syncs do not count. And it begins again before it deals with any other. */
+#define isPowerless(m) (isOut(tailMembership(log[m]), m) && isOut(tailMembership(ghostLog), m) && onOneWord[m])
+
 /* After every step, members report and commit all that they could, which is the worst case. */
 inline settle() {
     for (i : 1 .. TERMS) {
@@ -200,7 +203,9 @@ inline settle() {
         fi
     }
     for (j : 0 .. 2) {
-        onOneWord[j] = onOneWord[j] && !(recovered(j) && counts(tailMembership(log[j]), j))
+        onOneWord[j] = onOneWord[j] && !(recovered(j) && counts(tailMembership(log[j]), j));
+        /* It could make a majority with the old machine, which has no steps of its own here. */
+        assert(!(recovered(j) && forgot[j]) || isPrefix(committed, log[j]) || isPowerless(j))
     }
     forgetWhatIsSpent();
     /* A learner never has to drop an entry. */
@@ -505,8 +510,6 @@ inline adopt(m, p) {
 
 inline finishRecovery(m) {
     printf("step: %d has recovered with log %d\n", m, log[m]);
-    /* It could now make a majority with the old machine, which has no steps of its own here. */
-    assert(!forgot[m] || isPrefix(committed, log[m]) || (isOut(tailMembership(log[m]), m) && isOut(tailMembership(ghostLog), m)));
     isSuccessor[m] = false;
     role[m] = FOLLOWING;
     target[m] = 0;

@@ -1,7 +1,6 @@
 package kestrel.operations;
 
 import kestrel.client.ClientOptions;
-import java.util.Collections;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -57,9 +56,9 @@ public final class Site implements AutoCloseable {
         return withClient(client -> client.operate(operation));
     }
 
-    /** For an action that has another way if it times out, and so need not wait longer than the site does. */
+    /** For an action that has another way if it times out, and so need not wait much longer than the site does. */
     void operateInTime(Operation operation) {
-        Duration limit = Collections.min(List.of(timeout, LONGEST_TRY));
+        Duration limit = Duration.ofNanos(Math.clamp(timeout.toNanos(), CONNECT_TIMEOUT.toNanos(), LONGEST_TRY.toNanos()));
         var _ = withClient(options(folder).callTimeout(limit), client -> client.operate(operation));
     }
 

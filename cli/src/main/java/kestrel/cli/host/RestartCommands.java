@@ -28,7 +28,9 @@ public final class RestartCommands {
         @Override
         public void run() {
             options.change(site -> {
-                int chosen = partition != -1 ? partition : to.isEmpty() ? 0 : site.process(to).partition();
+                int chosen = partition != -1
+                        ? partition
+                        : to.isEmpty() ? 0 : site.process(to).partition();
                 System.out.println(Restarts.handOver(site, chosen, to) + " leads funds partition " + chosen);
             });
         }

@@ -279,7 +279,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
             boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
-            replacement.step(heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
+            replacement.step(
+                    heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
             if (hasMoved()) {

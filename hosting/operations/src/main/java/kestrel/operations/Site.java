@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.client.ClientOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import kestrel.audit.Patience;
 import kestrel.audit.RemoteCluster;
 import kestrel.audit.Survey;
 import kestrel.client.BlockingClient;
+import kestrel.client.ClientOptions;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -58,7 +58,8 @@ public final class Site implements AutoCloseable {
 
     /** For an action that has another way if it times out, and so need not wait much longer than the site does. */
     void operateInTime(Operation operation) {
-        Duration limit = Duration.ofNanos(Math.clamp(timeout.toNanos(), CONNECT_TIMEOUT.toNanos(), LONGEST_TRY.toNanos()));
+        Duration limit =
+                Duration.ofNanos(Math.clamp(timeout.toNanos(), CONNECT_TIMEOUT.toNanos(), LONGEST_TRY.toNanos()));
         var _ = withClient(options(folder).callTimeout(limit), client -> client.operate(operation));
     }
 

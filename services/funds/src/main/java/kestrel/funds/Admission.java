@@ -3,6 +3,7 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
@@ -41,6 +42,7 @@ final class Admission {
         }
     }
 
+    final IntToLongFunction backlogs;
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -67,6 +69,7 @@ final class Admission {
         this.receipts = receipts;
         this.removals = removals;
         this.state = state;
+        backlogs = state.lanes::backlog;
         this.context = context;
         this.recorder = recorder;
         this.outbox = outbox;
@@ -283,7 +286,7 @@ final class Admission {
             return false;
         }
         Pair pair = state.pair(request.pair);
-        if (state.lanes.backlog(pair.shard()) >= capacity.limits().shardBacklog()
+        if (state.lanes.backlog(pair.shard()) >= capacity.assuredBacklog()
                 || state.orders.find(request.account, request.clientOrderId) != NONE) {
             return false;
         }
@@ -395,14 +398,16 @@ final class Admission {
         if (removals.isInDoubt(request)) {
             return Reason.NOT_READY;
         }
-        if (isOverloaded(key, backlog, capacity.limits().shardBacklog()) || !removals.expireAheadOfOrder()) {
+        if (isOverloaded(key, shard, backlogs, capacity.limits().shardBacklog()) || !removals.expireAheadOfOrder()) {
             return Reason.OVERLOADED;
         }
         return request.action == Action.NEW && !hasRoomFor(key, request) ? Reason.AT_CAPACITY : null;
     }
 
     /** Those who cause an overload are refused first. */
-    boolean isOverloaded(Throttle key, long backlog, long most) {
+    boolean isOverloaded(Throttle key, int shard, IntToLongFunction waiting, long limit) {
+        long backlog = waiting.applyAsLong(shard);
+        long most = capacity.books().allowedBacklog(shard, limit, waiting);
         return backlog >= most && (backlog >= most * 3 / 2 || !throttles.isLight(key));
     }
 

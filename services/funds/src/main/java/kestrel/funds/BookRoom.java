@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import kestrel.state.BookHolder;
 import kestrel.state.BookPlaces;
@@ -15,6 +16,9 @@ import kestrel.state.Heaps;
 final class BookRoom {
     /** Of each process, this part is kept for its shards equally, so that a quiet one can always trade. */
     private static final int KEPT_PART = 16;
+
+    /** So many full backlogs fit beside a process's books, with as much again to divide among its other shards. */
+    private static final int FULL_BACKLOGS = 4;
 
     /** One partition's part of a process. {@code taken} is its part of what all have there, since another partition may be using more than its own. */
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
@@ -101,12 +105,34 @@ final class BookRoom {
 
     private final List<Part> parts;
     private final long leastUnusedBytes;
+    private final int mostShards;
 
     BookRoom(Heaps heaps) {
         parts = heaps.bookHolders().stream()
                 .map(holder -> Part.of(holder, heaps.partitions()))
                 .toList();
         leastUnusedBytes = parts.stream().mapToLong(Part::unusedBytes).min().orElse(Long.MAX_VALUE);
+        mostShards = parts.stream().mapToInt(part -> part.shards.length).reduce(FULL_BACKLOGS, Math::max);
+    }
+
+    /** Of a backlog of {@code most}, what any shard may have whatever waits at the others. */
+    long assuredBacklog(long most) {
+        return FULL_BACKLOGS * most / mostShards;
+    }
+
+    /** Of a backlog of {@code most}, what the shard may have now, since what waits at those that share a process shares its heap. */
+    long allowedBacklog(int shard, long most, IntToLongFunction backlogs) {
+        long own = backlogs.applyAsLong(shard);
+        long assured = assuredBacklog(most);
+        if (own < assured || assured == most) {
+            return most;
+        }
+        long fullest = holdersOf(shard)
+                .mapToLong(
+                        part -> Arrays.stream(part.shards).mapToLong(backlogs).sum())
+                .max()
+                .orElse(own);
+        return Math.clamp(FULL_BACKLOGS * most - (fullest - own), assured, most);
     }
 
     /** Whether the shard, or a process of it, is so full that an order is charged to its key. */

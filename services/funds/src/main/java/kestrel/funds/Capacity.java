@@ -8,11 +8,13 @@ public final class Capacity {
     private Heaps heaps = Heaps.UNKNOWN;
     private Limits limits;
     private int strayBalances;
+    private long assuredBacklog;
     private BookRoom books = new BookRoom(heaps);
 
     Capacity(Limits most) {
         this.most = most;
         limits = most;
+        assuredBacklog = most.shardBacklog();
     }
 
     public Limits limits() {
@@ -21,6 +23,11 @@ public final class Capacity {
 
     BookRoom books() {
         return books;
+    }
+
+    /** Below this no shard is overloaded. */
+    long assuredBacklog() {
+        return assuredBacklog;
     }
 
     void follow(Heaps now) {
@@ -48,5 +55,6 @@ public final class Capacity {
                 shared.shardBacklog(),
                 shared.waitingRequests(),
                 shared.waitNanos());
+        assuredBacklog = books.assuredBacklog(limits.shardBacklog());
     }
 }

@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import kestrel.funds.Admission.Verdict;
 import kestrel.protocol.Action;
@@ -23,6 +24,7 @@ final class QuoteAdmission {
     private static final int ORDERS_PER_QUOTER = 8;
 
     private final FundsState state;
+    private final IntToLongFunction quotesInFlight;
     private final QuoteState quotes;
     private final Admission admission;
     private final Recorder recorder;
@@ -30,6 +32,7 @@ final class QuoteAdmission {
 
     QuoteAdmission(FundsState state, Admission admission, Recorder recorder, Capacity capacity) {
         this.state = state;
+        quotesInFlight = state.quotes::inFlight;
         this.admission = admission;
         this.recorder = recorder;
         this.capacity = capacity;
@@ -101,7 +104,7 @@ final class QuoteAdmission {
 
     private Verdict decideLevels(Attachment from, Request quote, Pair pair, boolean pastBarrier) {
         int ladder = quotes.ladders.find(quote.account, quote.pair);
-        if (admission.isOverloaded(from.throttle, quotes.inFlight(pair.shard()), mostQuotes())) {
+        if (admission.isOverloaded(from.throttle, pair.shard(), quotesInFlight, mostQuotes())) {
             return admission.deny(from, quote, Reason.OVERLOADED);
         } else if (ladder == NONE && !admission.hasRoomFor(from.throttle, quote)) {
             return admission.deny(from, quote, Reason.AT_CAPACITY);
@@ -140,8 +143,7 @@ final class QuoteAdmission {
     private boolean isBallast(Throttle key, Request quote) {
         return quote.isPull()
                 && quote.options.fields().hasBytes(OrderField.LADDER)
-                && admission.isOverloaded(
-                        key, state.lanes.backlog(state.pair(quote.pair).shard()), mostQuotes())
+                && admission.isOverloaded(key, state.pair(quote.pair).shard(), admission.backlogs, mostQuotes())
                 && reserveFor(quote) == NONE;
     }
 

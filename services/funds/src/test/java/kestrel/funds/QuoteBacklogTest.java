@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
@@ -63,6 +65,31 @@ class QuoteBacklogTest extends Story {
                         .fitting(new Heaps(large, heap, large, 1, holders))
                         .shardBacklog())
                 .isEqualTo(Limits.DEFAULT.shardBacklog() / 8);
+    }
+
+    @Test
+    void theBacklogsOfOneProcessAreBoundedTogetherAndShutNoShardOut() {
+        int shards = 40;
+        long most = 1000;
+        long heap = 1L << 30;
+        Map<Integer, BookUse> crowd = new TreeMap<>();
+        IntStream.range(0, shards).forEach(shard -> crowd.put(shard, BookUse.NONE));
+        BookRoom room = new BookRoom(new Heaps(
+                heap,
+                heap,
+                heap,
+                1,
+                List.of(new BookHolder(heap, crowd), new BookHolder(heap, Map.of(shards, BookUse.NONE)))));
+        long[] backlogs = new long[shards + 1];
+
+        for (int shard = 0; shard <= shards; shard++) {
+            while (backlogs[shard] < room.allowedBacklog(shard, most, each -> backlogs[each])) {
+                backlogs[shard]++;
+            }
+        }
+
+        assertThat(LongStream.of(backlogs).limit(shards).sum()).isLessThan(8 * most);
+        assertThat(backlogs).startsWith(most, most, most, most).endsWith(most / 10, most);
     }
 
     @Test

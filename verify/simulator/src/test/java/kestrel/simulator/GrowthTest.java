@@ -163,7 +163,8 @@ class GrowthTest {
         members.stream().skip(1).forEach(Machine::destroy);
         market.cluster.machines.forEach(other -> market.world.network().cutBothWays(away.host, other.host));
         market.world.network().reset(away.host, 1);
-        market.operate(new Enrol(away.process.movedTo(new Address("elsewhere", 1), "zone").enrolment()));
+        market.operate(new Enrol(
+                away.process.movedTo(new Address("elsewhere", 1), "zone").enrolment()));
         market.operate(new Enrol(away.process.enrolment()));
         market.pass(1);
         assertThat(market.world.rarePaths()).doesNotContainKey(RarePath.LOG_FORKED);

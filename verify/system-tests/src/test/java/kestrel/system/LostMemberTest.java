@@ -1,9 +1,5 @@
 package kestrel.system;
 
-import kestrel.replication.Relocations;
-import kestrel.runtime.FolderDisk;
-import kestrel.log.Folder;
-import kestrel.cluster.ailment.Ailment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +12,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ailment.Ailment;
+import kestrel.log.Folder;
+import kestrel.replication.Relocations;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,8 +127,12 @@ class LostMemberTest {
             cluster.succeed("process replace", "funds-5", "--host=0.0.0.0", "--timeout=30");
 
             for (String name : survivors) {
-                Folder data = new Folder(new FolderDisk(cluster.folder.dataDir(name)), "", cluster.folder.file().id());
-                assertThat(Relocations.read(data).incarnation("funds-5").address()).startsWith("0.0.0.0:");
+                Folder data = new Folder(
+                        new FolderDisk(cluster.folder.dataDir(name)),
+                        "",
+                        cluster.folder.file().id());
+                assertThat(Relocations.read(data).incarnation("funds-5").address())
+                        .startsWith("0.0.0.0:");
             }
         }
     }

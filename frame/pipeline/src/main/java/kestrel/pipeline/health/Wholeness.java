@@ -6,7 +6,8 @@ import kestrel.pipeline.spec.ServiceNames;
 public enum Wholeness {
     LOG_HOLE("lacks part of its log, and is mending it from the other copies; keep them"),
     LOG_UNCHECKED("has yet to check its log and take a snapshot"),
-    ARCHIVE_HOLE("cannot read part of %s in its archive, or cannot add to it; keep the other copies, and check that the archive's storage is there and has room"),
+    ARCHIVE_HOLE(
+            "cannot read part of %s in its archive, or cannot add to it; keep the other copies, and check that the archive's storage is there and has room"),
     ARCHIVE_UNCHECKED("has yet to read its archive through"),
     ARCHIVE_LOSS("cannot read part of %s in its archive, and no other copy has it; put it back from a backup"),
     WHOLE("is whole");

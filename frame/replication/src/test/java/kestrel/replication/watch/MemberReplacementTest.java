@@ -1,14 +1,13 @@
 package kestrel.replication.watch;
 
-import kestrel.protocol.Enrolment;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Health;
@@ -24,6 +23,7 @@ import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
@@ -44,7 +44,9 @@ class MemberReplacementTest {
                     .toList(),
             Tuning.DEFAULT);
 
-    private record Healer(Mesh mesh, Leaders leaders, Census census, MemberReplacement replacement, BooleanSupplier leads) implements Agent {
+    private record Healer(
+            Mesh mesh, Leaders leaders, Census census, MemberReplacement replacement, BooleanSupplier leads)
+            implements Agent {
         @Override
         public long step(long nowNanos) {
             census.step(nowNanos);
@@ -62,7 +64,8 @@ class MemberReplacementTest {
         Host host = new Host(mesh, world.host("a").disk());
         Leaders leaders = new Leaders(mesh);
         Census census = new Census(host, leaders);
-        return new Healer(mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census), () -> this.leads);
+        return new Healer(
+                mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census), () -> this.leads);
     });
 
     @Test
@@ -81,7 +84,8 @@ class MemberReplacementTest {
     void withNoLeaderAMoveIsFinishedOnceTheOtherSurvivorKnowsOfIt() {
         startSpare();
         offer(List.of());
-        assertThat(world.runUntil(() -> !leader.leaders().relocations().isEmpty(), Duration.ofSeconds(70))).isTrue();
+        assertThat(world.runUntil(() -> !leader.leaders().relocations().isEmpty(), Duration.ofSeconds(70)))
+                .isTrue();
         leads = false;
         AtomicReference<String> known = new AtomicReference<>("c:1");
         world.host("b").<Agent>start(platform -> {

@@ -18,6 +18,8 @@ get a fraction of a core: at five times the host's cores, the same run gave 57 t
 So the known issue stays listed.
 
 **Not taken.** A higher price for frames alone. The crowd would then be set aside at once, and take half a minute to catch up.
+Nor a limit of 256 streams of a key on one account, which unreleased work tried. It refuses programs that work today, and leaves the binary protocol's crowds as they are.
+That work showed the bug only with a gateway held to three cores beside 15 busy programs. A profile then had the doors' clients moving between gateways, and slower copying did not help.
 
 **Cost.** A key with more than 16 connections on one account gets the further copies later: by up to 1 ms for every eight such connections. Through a door it may have 2 million of them a second, or 330,000 on a small machine, where it had 8 million.
 

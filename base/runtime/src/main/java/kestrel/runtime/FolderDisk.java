@@ -258,6 +258,15 @@ public final class FolderDisk implements Disk {
         }
     }
 
+    /** Where this machine has mounted the folder with a {@link #networkAddress}. */
+    public static List<Path> pathsTo(String address) {
+        try {
+            return MountTable.read().pathsTo(address);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the table of mounts", e);
+        }
+    }
+
     @Override
     public void syncFolder(String folder) {
         try {

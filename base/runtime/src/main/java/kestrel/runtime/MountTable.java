@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,6 +39,20 @@ record MountTable(List<Mount> mounts) {
         return mounts.stream()
                 .filter(mount -> path.startsWith(mount.point))
                 .reduce((one, next) -> next.point.length() >= one.point.length() ? next : one);
+    }
+
+    /** Where the folder with an {@link Mount#addressOf address} would show, unless it is covered. */
+    List<Path> pathsTo(String address) {
+        Path wanted = Path.of(address);
+        List<Path> paths = new ArrayList<>();
+        for (Mount mount : mounts) {
+            Path point = Path.of(mount.point);
+            Path shown = Path.of(mount.addressOf(point));
+            if (wanted.startsWith(shown)) {
+                paths.add(point.resolve(shown.relativize(wanted)));
+            }
+        }
+        return paths;
     }
 
     static MountTable parse(String text) {

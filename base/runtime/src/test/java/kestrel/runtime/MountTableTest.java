@@ -36,5 +36,8 @@ class MountTableTest {
     @CsvSource({"/srv/late/exports/venue/archive", "/mnt/archive"})
     void aServersFolderHasOneAddressHoweverItIsMounted(Path path) {
         assertThat(TABLE.showing(path).orElseThrow().addressOf(path)).isEqualTo("server:/exports/venue/archive");
+        assertThat(TABLE.pathsTo("server:/exports/venue/archive"))
+                .contains(path)
+                .hasSize(2);
     }
 }

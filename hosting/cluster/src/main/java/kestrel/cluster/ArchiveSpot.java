@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import kestrel.bucket.BucketSpec;
 import kestrel.protocol.Decoder;
@@ -21,13 +22,14 @@ import kestrel.runtime.FolderDisk;
  * @param birth when the file system last changed the inode of the {@link ArchiveOwner}'s mark
  * @param address a bucket's, or {@code HOST:PATH} for a network mount. Empty for a machine's own disk
  */
-record ArchiveSpot(String birth, String address, String machine, long device, String path, String realPath) {
+record ArchiveSpot(
+        String birth, String address, String machine, long device, long inode, String path, String realPath) {
     /** Machines that were made from one image may share the first. */
     private static final String THIS_MACHINE =
             Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));
 
     static ArchiveSpot of(BucketSpec bucket) {
-        return new ArchiveSpot("", bucket.toString(), "", 0, "", "");
+        return new ArchiveSpot("", bucket.toString(), "", 0, 0, "", "");
     }
 
     /** Blocks, and throws {@link UncheckedIOException} while the folder cannot be reached. */
@@ -46,6 +48,7 @@ record ArchiveSpot(String birth, String address, String machine, long device, St
                     disk.networkAddress(),
                     THIS_MACHINE,
                     (Long) Files.getAttribute(folder, "unix:dev"),
+                    (Long) Files.getAttribute(folder, "unix:ino"),
                     folder.toAbsolutePath().normalize().toString(),
                     folder.toRealPath().toString());
         } catch (IOException e) {
@@ -54,7 +57,7 @@ record ArchiveSpot(String birth, String address, String machine, long device, St
     }
 
     static ArchiveSpot read(Decoder in) {
-        return new ArchiveSpot(in.text(), in.text(), in.text(), in.i64(), in.text(), in.text());
+        return new ArchiveSpot(in.text(), in.text(), in.text(), in.i64(), in.i64(), in.text(), in.text());
     }
 
     Encoder write(Encoder out) {
@@ -62,6 +65,7 @@ record ArchiveSpot(String birth, String address, String machine, long device, St
                 .text(address)
                 .text(machine)
                 .i64(device)
+                .i64(inode)
                 .text(path)
                 .text(realPath);
     }
@@ -80,7 +84,7 @@ record ArchiveSpot(String birth, String address, String machine, long device, St
                         || birth.equals(former.birth)
                         || (machine.equals(former.machine)
                                 && device == former.device
-                                && realPath.equals(former.realPath)));
+                                && (inode == former.inode || realPath.equals(former.realPath))));
     }
 
     /** Whether this mounts a folder of that host's own disk. */
@@ -88,9 +92,25 @@ record ArchiveSpot(String birth, String address, String machine, long device, St
         return address.equals(host + ":" + local.realPath) || address.equals(host + ":" + local.path);
     }
 
-    /** Of a network mount. */
-    String server() {
-        return address.substring(0, Math.max(0, address.indexOf(":/")));
+    /** For a network mount: whether this machine is its server, and that the folder behind it. */
+    boolean isServedFrom(ArchiveSpot here) {
+        String server = address.substring(0, Math.max(0, address.indexOf(":/")));
+        return here.isLocal() && mounts(server, here) && ThisMachine.has(server);
+    }
+
+    /** Where this machine finds that storage now, wherever it is mounted. It blocks. */
+    Optional<Path> find() {
+        List<Path> candidates = new ArrayList<>(isLocal() ? List.of(Path.of(realPath)) : FolderDisk.pathsTo(address));
+        if (!isLocal() && !realPath.isEmpty()) {
+            candidates.add(Path.of(address.substring(address.indexOf(":/") + 1)));
+        }
+        return candidates.stream()
+                .filter(Files::isDirectory)
+                .filter(folder -> {
+                    ArchiveSpot found = of(folder);
+                    return found.birth.equals(birth) && (found.address.equals(address) || isServedFrom(found));
+                })
+                .findFirst();
     }
 
     String describe() {

@@ -1,8 +1,9 @@
 package kestrel.cluster;
 
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import kestrel.log.EndNotices;
+import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a funds member's {@link WatchMark} true. An archive that was copied to other storage brings along the mark of the original, where
  * a notice would now stop nothing. So the member takes no part until that has been taken back: by itself if it reaches the original, and
- * otherwise by the operator.
+ * otherwise by the operator. Storage that the operator has given up for lost may yet come back, so the member goes on trying that.
  */
 final class MarkKeeper implements ArchiveMark {
     /** Well short of the silence after which the member's own archive counts as away. */
@@ -30,18 +32,22 @@ final class MarkKeeper implements ArchiveMark {
     private final ClusterFile file;
     private final ProcessSpec member;
     private final WatchedArchive archive;
+    /** In its data folder: the marks that it has made, and not taken back. */
+    private final WatchedArchive promised;
+
     private final ArchiveOwner owner;
+    private final Map<ArchiveSpot, CompletableFuture<Finding>> takingBack = new HashMap<>();
     private final ReentrantLock lock = new ReentrantLock();
 
     private volatile @Nullable Finding last;
     private @Nullable WatchMark written;
-    private @Nullable CompletableFuture<Finding> takingBack;
 
     MarkKeeper(ClusterFolder cluster, ProcessSpec member, WatchedArchive archive) {
         this.cluster = cluster;
         this.member = member;
         this.archive = archive;
         file = cluster.file();
+        promised = WatchedArchive.in(cluster.dataDir(member.name()).resolve(Store.marksPath("promised")));
         owner = new ArchiveOwner(cluster, archive.disk);
     }
 
@@ -65,6 +71,15 @@ final class MarkKeeper implements ArchiveMark {
     }
 
     private Finding review(Whereabouts whereabouts, Sites sites) {
+        for (WatchMark mark : promised.marks(file.id(), Watcher.of(file))) {
+            Finding found = archive.spot().continues(mark.spot()) ? stillPromised(mark) : takeBackInTime(mark);
+            if (found.successor().isPresent()) {
+                return found;
+            }
+            if (found.equals(Finding.NOTHING)) {
+                promised.remove(file, mark);
+            }
+        }
         // A bucket cannot turn into another, as a mount point can.
         if (!archive.disk.canChangeFiles() && draft(whereabouts, sites).equals(written)) {
             return Finding.NOTHING;
@@ -82,6 +97,9 @@ final class MarkKeeper implements ArchiveMark {
         try {
             owner.claim();
             WatchMark mark = draft(whereabouts, sites);
+            if (!mark.equals(written)) {
+                promised.add(file, mark);
+            }
             if (!own.contains(mark)) {
                 archive.add(file, mark);
             }
@@ -112,12 +130,16 @@ final class MarkKeeper implements ArchiveMark {
 
     /** The original's storage may hang. */
     private Finding takeBackInTime(WatchMark mark) {
-        if (takingBack != null && !takingBack.isDone()) {
+        takingBack.values().removeIf(CompletableFuture::isDone);
+        if (takingBack.containsKey(mark.spot())) {
             return stillPromised(mark);
         }
-        takingBack = CompletableFuture.supplyAsync(
-                () -> takeBack(mark), Thread.ofPlatform().name("former-archive").daemon()::start);
         return takingBack
+                .computeIfAbsent(
+                        mark.spot(),
+                        _ -> CompletableFuture.supplyAsync(
+                                () -> takeBack(mark),
+                                Thread.ofPlatform().name("former-archive").daemon()::start))
                 .exceptionally(_ -> stillPromised(mark))
                 .completeOnTimeout(stillPromised(mark), ORIGINAL_PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
@@ -125,10 +147,8 @@ final class MarkKeeper implements ArchiveMark {
 
     /** A restored venue posts its notice before it reads the marks, so one of the two sees what the other did. */
     private Finding takeBack(WatchMark mark) {
-        WatchedArchive original = WatchedArchive.in(Path.of(mark.spot().realPath()));
-        ArchiveSpot found = original.spot();
-        if (!found.birth().equals(mark.spot().birth())
-                || !found.address().equals(mark.spot().address())) {
+        WatchedArchive original = mark.spot().find().map(WatchedArchive::in).orElse(null);
+        if (original == null) {
             return stillPromised(mark);
         }
         original.marks(file.id(), Watcher.of(file)).stream()

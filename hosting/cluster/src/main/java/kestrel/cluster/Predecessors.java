@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
 import kestrel.pipeline.spec.ConfigurationException;
@@ -80,7 +81,13 @@ public final class Predecessors implements OldArchives {
                 place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
         places.removeIf(place -> place.startsWith(cluster.path()));
-        List<Path> distinct = places.stream().distinct().toList();
+        List<Path> reached = places.stream().distinct().filter(this::canPostIn).toList();
+        // A backup in a copy of the archive knows only that copy, whose marks name the original.
+        List<Path> distinct = Stream.concat(
+                        places.stream(), places.stream().flatMap(place -> originalsOf(place, backup.file())))
+                .filter(place -> !place.startsWith(cluster.path()))
+                .distinct()
+                .toList();
 
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
@@ -88,7 +95,7 @@ public final class Predecessors implements OldArchives {
                 Path place = distinct.get(i);
                 boolean isFolder = !Files.isRegularFile(place);
                 DurableFiles.write(
-                        notes.resolve((owed.contains(place) || canPostIn(place) ? "" : AWAY)
+                        notes.resolve((owed.contains(place) || reached.contains(place) ? "" : AWAY)
                                 + i
                                 + (isFolder ? STORAGE : BUCKET)),
                         isFolder ? place + "\n" : Files.readString(place),
@@ -119,6 +126,20 @@ public final class Predecessors implements OldArchives {
             return WatchedArchive.doubt(archives(), cluster.file().id(), upTo().cluster());
         } catch (UncheckedIOException | CommandException e) {
             return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Stream<Path> originalsOf(Path storage, ClusterFile old) {
+        try {
+            return WatchedArchive.in(HistoryFolders.of(storage, old.history()))
+                    .marks(old.id(), Watcher.of(old))
+                    .stream()
+                    .flatMap(mark -> Stream.of(mark.spot().path(), mark.spot().realPath()))
+                    .filter(path -> !path.isEmpty())
+                    .map(path -> HistoryFolders.storageOf(Path.of(path)));
+        } catch (UncheckedIOException _) {
+            // It is a bucket's file, or out of reach.
+            return Stream.empty();
         }
     }
 

@@ -74,7 +74,7 @@ record WatchMark(
                     : here.address().equals(spot.address());
         }
         if (!spot.isLocal()) {
-            return spot.mounts(spot.server(), here) && ThisMachine.has(spot.server());
+            return spot.isServedFrom(here);
         }
         return spot.machine().equals(here.machine())
                 && (leadsTo(here) || (spot.device() == here.device() && !isAtHome(clusterId, cluster)));

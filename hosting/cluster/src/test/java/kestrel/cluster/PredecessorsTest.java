@@ -404,6 +404,51 @@ class PredecessorsTest {
         assertThat(post(restore(drill, ALONE, true)).failure()).contains("drill");
     }
 
+    @Test
+    void aMemberTakesBackItsMarkInStorageThatItGaveUpOnceThatComesBack() throws Exception {
+        Path lost = onStorage();
+        Path fresh = copyOf(lost);
+        ClusterFolder.deleteTree(fresh.resolve(WatchedArchive.FOLDER));
+        useStorage(fresh);
+        Path away = Files.move(lost, files.resolve("away"));
+        run(first, Role.FUNDS);
+        new EndNotices(new FolderDisk(away)).post(5);
+
+        Files.move(away, lost);
+
+        assertThat(keep(first, "funds-0").successor()).hasValue(5);
+        assertThat(WatchedArchive.in(lost).marks(first.file().id(), Watcher.FIRST))
+                .extracting(WatchMark::member)
+                .containsOnly("funds-1", "funds-2");
+    }
+
+    @Test
+    void aVenueThatWasRestoredFromACopySignsTheOriginalThatComesBack() throws Exception {
+        Path backup = Files.createDirectories(first.archiveDir().resolve("backups/only"));
+        FolderEdits.saveWithoutKeys(first, first.members(), backup);
+        Path copy = copyOf(first.archiveDir());
+        Path away = Files.move(first.archiveDir(), files.resolve("away"));
+        ClusterFolder vouched = restoreFrom(copy.resolve("backups/only"), ALONE);
+
+        Files.move(away, first.archiveDir());
+
+        assertThat(pay(vouched)).contains(Outcome.PAID);
+        assertThat(noticeFor(first)).hasValue(vouched.file().history());
+    }
+
+    @Test
+    void aFolderThatIsRenamedAndGivenToAnotherOwnerIsNoCopy() throws Exception {
+        ClusterFolder renamed = ClusterFolder.open(Files.move(first.path(), files.resolve("renamed")));
+        Thread.sleep(1_100);
+        try (Stream<Path> tree = Files.walk(renamed.archiveDir())) {
+            for (Path file : tree.toList()) {
+                Files.setOwner(file, Files.getOwner(file));
+            }
+        }
+
+        assertThat(keep(renamed, "funds-0")).isEqualTo(Finding.NOTHING);
+    }
+
     private static List<Outcome> pay(ClusterFolder open) {
         return new Predecessors(open).debts().stream().map(Debt::pay).toList();
     }
@@ -506,6 +551,10 @@ class PredecessorsTest {
         } else {
             FolderEdits.save(old, old.members(), backup);
         }
+        return restoreFrom(backup, last, named);
+    }
+
+    private ClusterFolder restoreFrom(Path backup, Venue last, Path... named) throws IOException {
         ClusterFolder saved = FolderEdits.saved(backup);
         histories++;
         ClusterFolder restored = FolderEdits.restore(

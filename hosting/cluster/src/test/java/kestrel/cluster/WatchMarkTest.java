@@ -41,6 +41,7 @@ class WatchMarkTest {
                 parts[0],
                 parts[1],
                 Long.parseLong(parts[2]),
+                2,
                 files.resolve("archive").toString(),
                 "/venue");
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.platform.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,55 @@ class ProcessCommandsTest {
 
             assertThat(cluster.run("process add", "gateway", "--host=0.0.0.0").err())
                     .contains("kestrel pack", "0.0.0.0");
+        }
+    }
+
+    @Test
+    void anOlderClusterFileHidesNoPartitionOrHostFromAHandOverOrARestart() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            cluster.upAndFund();
+            Path file = dir.resolve("cluster.toml");
+            String older = Files.readString(file);
+            cluster.succeed("partition add", "--hosts=127.0.0.2,127.0.0.3,127.0.0.4");
+            String current = Files.readString(file);
+            try {
+                Files.writeString(file, older);
+
+                assertThat(cluster.succeed("hand-over", "--partition=1")).contains("leads funds partition 1");
+                assertThat(cluster.succeed("hand-over", "--to=funds-4")).contains("funds-4 leads funds partition 1");
+                assertThat(cluster.run("hand-over", "--to=funds-9").err())
+                        .contains("funds-9")
+                        .hasLineCount(1);
+                // Only processes of a cluster that has several hosts share a turn.
+                cluster.handle.processes().kill(List.of("spare-0", "gateway-0"));
+                List.of("spare-0", "gateway-0").forEach(name -> cluster.succeed("ready-to-stop", name));
+                assertThat(cluster.run("restart", "spare-0", "gateway-0").err())
+                        .contains("restarted spare-0, gateway-0");
+            } finally {
+                Files.writeString(file, current);
+            }
+        }
+    }
+
+    /** A file with a port on which nothing listens stands for a firewall that rejects this host alone. */
+    @Test
+    void aProcessThatOnlyTheAskerCannotReachIsNeitherRemovedNorRestarted() throws IOException {
+        try (TestCluster cluster = new TestCluster(dir, "--gateways=2")) {
+            cluster.upAndFund();
+            Path file = dir.resolve("cluster.toml");
+            String current = Files.readString(file);
+            Address address = cluster.folder.member("gateway-1").address();
+            try {
+                Files.writeString(
+                        file, current.replace(address + "\"", new Address("127.0.0.2", address.port()) + "\""));
+                for (String command : List.of("process remove", "restart")) {
+                    assertThat(cluster.run(command, "gateway-1", "--timeout=0.2")
+                                    .err())
+                            .contains("gateway-1 does not answer, but may still run");
+                }
+            } finally {
+                Files.writeString(file, current);
+            }
         }
     }
 

@@ -784,6 +784,8 @@ public final class Client implements Agent {
                     for (int shard = 0; valve.isWhole() && shard <= cursor.transferLane(); shard++) {
                         cursor.advance(shard, reached);
                     }
+                    // Also after skipped frames, or the connection that fetches them would start the notices anew.
+                    cursor.startLaneIfUnset(reached);
                     tellCursor();
                 }
                 // The listing with a new partition may come just after news of its leader.

@@ -12,8 +12,11 @@ import kestrel.client.ClientOptions;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.Transfer;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 import org.junit.jupiter.api.Test;
 
@@ -64,14 +67,43 @@ class OldViewTest {
 
     @Test
     void aStreamFromAListOfOrdersGetsAPlaceInATransferLaneThatIsAway() {
+        ReportCursor listed = cursorOfAList();
+        restartGateway().lostShards.add(listed.transferLane());
+        ReportCursor told = rig.connect(ownerAt(0).from(listed)).client.cursor();
+
+        assertThat(told.stamp(told.transferLane())).isPositive();
+    }
+
+    /** A WebSocket holds its reports until it is ready, and then connects again for those that it has skipped. */
+    @Test
+    void aStreamFromAListThatIsAheadOfItsGatewayMissesNoNoticeOnceItIsReady() {
+        rig.backends[1].lostShards.add(SHARD);
+        rig.venue.match(buy(1, 9, SHARD));
+        rig.run(20);
+        Rig.User user = rig.new User(ownerAt(1).from(cursorOfAList()));
+        user.client.holdReports(true);
+        rig.run(20);
+        rig.venue.announce(lane -> lane.transfer(new Transfer().set(1, 0, 1)));
+        rig.run(20);
+        assertThat(user.client.isReady()).isFalse();
+        rig.backends[1].lostShards.clear();
+        rig.await(user.client::isReady);
+
+        rig.venue.announce(lane -> lane.transfer(new Transfer().set(1, 0, 2)));
+        Notice afterReady = new Notice.Transferred(Stamp.micros(rig.venue.stamp()), 1, 0, 2, "");
+        rig.run(20);
+        user.client.holdReports(false);
+        user.finish();
+
+        assertThat(user.notices).containsOnlyOnce(afterReady);
+    }
+
+    private ReportCursor cursorOfAList() {
         ReportCursor whole = rig.connect(ownerAt(0)).client.cursor();
         ReportCursor listed = new ReportCursor(whole.shards());
         IntStream.range(0, whole.shards())
                 .forEach(shard -> listed.advance(shard, whole.position(shard), whole.chain(shard)));
-        restartGateway().lostShards.add(whole.transferLane());
-        ReportCursor told = rig.connect(ownerAt(0).from(listed)).client.cursor();
-
-        assertThat(told.stamp(told.transferLane())).isPositive();
+        return listed;
     }
 
     @Test

@@ -113,6 +113,19 @@ public final class ReportCursor {
         passStamp(shard, stamp);
     }
 
+    /** A cursor from a list of orders has no place in the transfer lane, nor a stamp to find one by. It starts where the other is. */
+    public void startLaneIfUnset(ReportCursor other) {
+        int lane = transferLane();
+        if (positions[lane] != UNSET || earliestStamp() != 0) {
+            return;
+        }
+        if (other.positions[lane] != UNSET) {
+            advance(lane, other);
+        } else if (other.earliestStamp() != 0) {
+            startAt(lane, other.earliestStamp());
+        }
+    }
+
     /** Moves through a gap, where there are no positions. */
     public void passStamp(int shard, long stamp) {
         stamps[shard] = Math.max(stamps[shard], stamp);

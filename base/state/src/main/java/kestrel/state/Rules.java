@@ -123,6 +123,11 @@ public final class Rules {
         return reach(Rulebook.V0_6_0);
     }
 
+    /** The receipt of a replace covers whether it is post-only. */
+    public boolean tellReplacesByTif() {
+        return reach(Rulebook.V0_6_0);
+    }
+
     /** A shard whose breakers hold very many prices merges trades that are close in time. */
     public boolean boundBreakers() {
         return reach(Rulebook.V0_6_0);

@@ -211,7 +211,7 @@ public final class Recorder {
 
     /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipt#kind}. */
     void keepReceipt(Request request, long kind, long total) {
-        long fingerprint = Receipt.fingerprint(request);
+        long fingerprint = state.receipts.fingerprint(request);
         boolean shares = state.receipts.sharesId(request);
         long account = shares ? -request.account : request.account;
         long id = shares ? state.receipts.sharedId(request) : request.clientOrderId;

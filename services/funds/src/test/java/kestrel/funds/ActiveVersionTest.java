@@ -12,6 +12,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.FinalizeUpgrade;
@@ -47,6 +48,27 @@ class ActiveVersionTest {
     void aFeatureIsRejectedUntilEachPartitionHasBegunItsRules() {
         assertThat(answer(withNewField(1))).isEqualTo("not_active");
 
+        beginLatestRules();
+
+        assertThat(begun()).filteredOn(Rulebook.LATEST::equals).hasSize(2 * (FakeVenue.SHARDS + 1));
+        assertThat(answer(withNewField(2))).isEqualTo("locked 1");
+        assertThat(answer(withNewField(1)))
+                .as("a late copy of the rejected order")
+                .isEqualTo("repeated");
+    }
+
+    @Test
+    void aPostOnlyReplaceIsStillKnownAfterTheUpgrade() {
+        Request replace = Story.replace(2, BTC_USD, 1, 11, 5).with(RequestOptions.NONE.withOnce());
+        replace.tif = TimeInForce.POST_ONLY;
+        assertThat(answer(replace)).isEqualTo("locked 0");
+
+        beginLatestRules();
+
+        assertThat(answer(replace)).isEqualTo("repeated");
+    }
+
+    private void beginLatestRules() {
         finalizeUpgrade(Rulebook.LATEST.version());
         venue.groups
                 .get(1)
@@ -56,12 +78,6 @@ class ActiveVersionTest {
         venue.run();
         venue.groups.forEach(group -> group.leadership.onEmptyBatch());
         venue.run();
-
-        assertThat(begun()).filteredOn(Rulebook.LATEST::equals).hasSize(2 * (FakeVenue.SHARDS + 1));
-        assertThat(answer(withNewField(2))).isEqualTo("locked 1");
-        assertThat(answer(withNewField(1)))
-                .as("a late copy of the rejected order")
-                .isEqualTo("repeated");
     }
 
     @Test

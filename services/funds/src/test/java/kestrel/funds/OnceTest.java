@@ -15,6 +15,7 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
@@ -82,6 +83,20 @@ class OnceTest extends Story {
                         buy(1, BTC_USD, 10, 6).with(ONCE),
                         buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("x"))))
                 .containsOnly("duplicate_id");
+    }
+
+    @Test
+    void aReplaceWithAnotherTimeInForceIsNoRepeat() {
+        Request plain = replace(2, BTC_USD, 1, 11, 5).with(ONCE);
+        Request postOnly = new Request().copyFrom(plain);
+        postOnly.tif = TimeInForce.POST_ONLY;
+        answers(buy(1, BTC_USD, 10, 5), plain);
+        assertThat(answers(postOnly, plain)).containsExactly("duplicate_id", "repeated");
+
+        plain.clientOrderId = 3;
+        postOnly.clientOrderId = 3;
+        answers(postOnly);
+        assertThat(answers(plain, postOnly)).containsExactly("duplicate_id", "repeated");
     }
 
     @Test

@@ -40,7 +40,7 @@ public final class Receipt {
     long filledValue;
 
     /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
-    public static long fingerprint(Request request) {
+    static long fingerprint(Request request, boolean withTifOfReplace) {
         long hash = mix(mix(0, request.action.ordinal()), request.pair);
         hash = mix(mix(mix(hash, request.price), request.quantity), request.target);
         if (request.action == Action.NEW) {
@@ -48,6 +48,9 @@ public final class Receipt {
             hash = mix(
                     mix(hash, request.options.expiresAt()),
                     request.options.selfTrade().ordinal());
+        }
+        if (request.action == Action.REPLACE && withTifOfReplace) {
+            hash = mix(hash, request.tif.ordinal());
         }
         if (request.isOfLadder()) {
             hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));
@@ -80,8 +83,9 @@ public final class Receipt {
         return (kind & ~ENDING_MASK) | (long) Fate.State.DONE.ordinal() << STATE_SHIFT | outcome.ordinal();
     }
 
+    /** A receipt does not say under which rules it was made. */
     public boolean isOf(Request request) {
-        return fingerprint == (int) fingerprint(request);
+        return fingerprint == (int) fingerprint(request, true) || fingerprint == (int) fingerprint(request, false);
     }
 
     public boolean hasOrigin(int wanted) {

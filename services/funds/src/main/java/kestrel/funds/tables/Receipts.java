@@ -51,6 +51,7 @@ public final class Receipts {
 
     public static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
 
+    private final Rules rules;
     private final RecordTable receipts;
     private final LongArray ends;
 
@@ -66,6 +67,7 @@ public final class Receipts {
     private final LongArray served;
 
     public Receipts(Memory memory, Balances balances, Rules rules) {
+        this.rules = rules;
         receipts = memory.newTable(QUEUE + 1);
         ends = memory.newArray();
         oldest = lookahead();
@@ -173,12 +175,16 @@ public final class Receipts {
         return receipts.find(account, clientOrderId);
     }
 
+    public long fingerprint(Request request) {
+        return Receipt.fingerprint(request, rules.tellReplacesByTif());
+    }
+
     public void open(Request request) {
         boolean shares = sharesId(request);
         add(
                 shares ? -request.account : request.account,
                 shares ? sharedId(request) : request.clientOrderId,
-                Receipt.fingerprint(request),
+                fingerprint(request),
                 Receipt.kind(request, Fate.State.PENDING, 0),
                 request.price,
                 request.quantity,

@@ -1,0 +1,24 @@
+# `AvgPx` is 0 once an order's filled value passes 63 bits
+
+**Open.** Its case is `verify/known-issues/cases/avgpx-is-zero-once-an-orders-value-passes-63-bits.py`.
+
+**Found** by a tester, a model, on real processes.
+
+**How it showed.** The quote asset had 12 decimals, and a tick times a lot was one unit. One offer turned over 9.5 million across a replace, with a withdrawal between.
+Its `AvgPx` was 0, and not 678.57. Fills, balances and `audit` were right.
+
+**Cause.** An order's sum of ticks × lots is one word, which `OrderState.addValue` stops at 2^63 − 1. FIX prints that as 0, its custom for an average that is not known.
+All accounts together cannot hold more units of an asset than that, so one order has to turn over more than the venue can hold.
+
+**Tried.** Larger sums were packed into the word's negative half, with 59 significant bits, which changes no byte for smaller ones. The case then passed. But every fill rounds, and the errors add up.
+For an order that had filled only at 60,000,000,007 ticks, one more lot past the limit made the average 60,000,000,006.99999992, and 10,000 made it 60,000,000,006.99954463:
+below a seller's own limit, with nothing to show that it is wrong. Existing Java programs would also read a negative `filledValue`. That is worse than saying that the average is not known, so it was dropped.
+
+**Ruled out by reading:**
+
+| Way | Why not |
+|---|---|
+| Read the word as unsigned | It only doubles the limit, which replaces can pass as well, and Java programs read a negative sum |
+| End a replace as `overflow` if the order could then pass the limit | It refuses replaces whose orders never would, such as that of the case's `control`. It also misses a sell that trades above its limit |
+| Have the FIX session add up the fills | The sum is lost in a gap, sessions would disagree, and other APIs keep the stopped one |
+| A second word | This alone is exact, and is what is left to try. Other fields follow the sum in reports, `TradeTotals`, `LevelList` and `MissedFill`, so an existing client would misread the rest of the frame. It needs a new version of the client protocol, new forms in the shards' logs and the ledger, and wider rows in `OrderNotes`, `PartFills`, `Ladders`, the receipts and FIX's `OrderTable`. A mistake there could lose fills, for a figure that no money depends on |

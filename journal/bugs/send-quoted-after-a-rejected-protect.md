@@ -7,6 +7,6 @@
 **Cause.** A quote waited only while its protect had no final answer.
 
 **Fix.** `send` remembers each limit whose latest protect was rejected, by itself or by funds. The quotes that it would guard are rejected for that reason, also those that wait for a retry. Pulls go out.
-Like any rejected row, they leave the old ladder and the exit code alone. A protect that names an unknown pair guards nothing.
+Like any rejected row, they leave the old ladder and the exit code alone.
 
 **Test.** `EndToEndTest.aQuoteSharesTheRejectionOfItsProtect`.

@@ -1,5 +1,7 @@
 package kestrel.cli.input;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -91,6 +93,9 @@ public final class OrderFile {
     private final TermsReader terms = new TermsReader();
     private final Names pairIds;
 
+    /** By account, the unknown pair that a protect has named. */
+    private final Map<Long, String> strayProtects = new HashMap<>();
+
     private final OrderRow order = new OrderRow();
 
     private record Amounts(CsvInput row) implements TermsReader.Stated {
@@ -151,6 +156,11 @@ public final class OrderFile {
         }
         Reason fault = terms.read(order.request, new Amounts(row), markets);
         order.rejection = unlisted ? Reason.UNKNOWN_PAIR : fault;
+        if (unlisted && action == Action.PROTECT) {
+            strayProtects.put(account, order.unknownPair);
+        } else if (!unlisted && order.request.placesLevels() && strayProtects.containsKey(account)) {
+            throw row.badValue(PAIR, "may be quoted unprotected: an earlier protect of this account names the unknown pair '" + strayProtects.get(account) + "'");
+        }
         order.request.with(options(row));
         order.graceMillis = row.has(GRACE) ? grace(row) : OrderRow.NO_TIMER_CHANGE;
         return order;

@@ -8,7 +8,7 @@
 
 **Fix.** A Logon whose accounts have a modulus holds that before it takes the session over.
 
-**What is left.** A plain range is not held, although it counts among the 16, and nor is a key's last connection. By reading, a rival can take either in the same way. Holding those would refuse every takeover of a key that is at its share of connections.
+**What is left.** A key's last connection is not held. By reading, a rival can take it in the same way, and holding it would refuse every takeover of a key that is at its share. [Plain ranges](fix-logon-lost-a-plain-ranges-room.md) have since been fixed.
 
 **Test.** `FixTakeoverTest.aLogonWithTheHoldersOwnTermsKeepsItsRoom`.
 

@@ -42,8 +42,10 @@ final class SliceShares {
 
     boolean tryTake(String keyId, Accounts accounts) {
         Share share = shares.computeIfAbsent(keyId, _ -> new Share());
+        // Plain ranges always fit, so that a session which moves cannot lose their place to another modulus.
+        boolean addsModulus = accounts.moduli().stream().anyMatch(each -> each > 1 && !share.moduli.containsKey(each));
         share.add(accounts, 1);
-        boolean fits = share.moduli.size() <= MAX_MODULI
+        boolean fits = (!addsModulus || share.moduli.size() <= MAX_MODULI)
                 && share.furtherModuli <= MAX_FURTHER_MODULI
                 && share.slices <= MAX_SLICES;
         if (!fits) {

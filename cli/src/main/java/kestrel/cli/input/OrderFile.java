@@ -1,8 +1,8 @@
 package kestrel.cli.input;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import kestrel.client.Amount;
@@ -159,7 +159,10 @@ public final class OrderFile {
         if (unlisted && action == Action.PROTECT) {
             strayProtects.put(account, order.unknownPair);
         } else if (!unlisted && order.request.placesLevels() && strayProtects.containsKey(account)) {
-            throw row.badValue(PAIR, "may be quoted unprotected: an earlier protect of this account names the unknown pair '" + strayProtects.get(account) + "'");
+            throw row.badValue(
+                    PAIR,
+                    "may be quoted unprotected: an earlier protect of this account names the unknown pair '"
+                            + strayProtects.get(account) + "'");
         }
         order.request.with(options(row));
         order.graceMillis = row.has(GRACE) ? grace(row) : OrderRow.NO_TIMER_CHANGE;

@@ -381,7 +381,8 @@ class InputFilesTest {
     @Test
     void aQuoteBehindAProtectForAnUnknownPairRefusesTheFile() throws IOException {
         String start = OrderFile.COLUMNS + ",bids,asks,window_ms\n0,1,protect,1,BTC-USB,,,,,5,,,,1000\n";
-        OrderFile.read(file(start + "0,2,quote,2,BTC-USD,,,,,,,99:1,,\n0,1,quote,2,BTC-USD,,,,,,,,,\n"), LISTING, _ -> {});
+        OrderFile.read(
+                file(start + "0,2,quote,2,BTC-USD,,,,,,,99:1,,\n0,1,quote,2,BTC-USD,,,,,,,,,\n"), LISTING, _ -> {});
 
         assertThatThrownBy(() -> OrderFile.read(file(start + "0,1,quote,2,BTC-USD,,,,,,,99:1,,\n"), LISTING, _ -> {}))
                 .hasMessageContainingAll("BTC-USB", "unprotected");

@@ -140,16 +140,31 @@ class FixTakeoverTest extends FixScene {
         }
     }
 
-    /** Only the holder's gateway has room, and a rival asks for it while that is out of the Logon's reach. */
     @Test
     void aLogonWithTheHoldersOwnTermsKeepsItsRoom() {
         firm("CROWD").logOn(0, withModuli(2, 15));
         firm("THRONG").logOn(1, withModuli(2, 16));
-        ScriptedFirm holder = firm("HOLDER").logOn(0, withModuli(17, 17));
+
+        assertTakeoverOutrunsRival(withModuli(17, 17));
+    }
+
+    @Test
+    void alsoIfTheyAreAPlainRange() {
+        List.of(ann, bob).forEach(ScriptedFirm::logOut);
+        run(1000);
+        firm("CROWD").logOn(0, withModuli(2, 16));
+        firm("THRONG").logOn(1, withModuli(2, 17));
+
+        assertTakeoverOutrunsRival("|9002=1-40");
+    }
+
+    /** Only the holder's gateway has room, and a rival asks for it while that is out of the Logon's reach. */
+    private void assertTakeoverOutrunsRival(String accounts) {
+        ScriptedFirm holder = firm("HOLDER").logOn(0, accounts);
         firm("RIVAL").dial(0, withModuli(18, 18));
         world.network().cut(gateway(1).host, gateway(0).host);
 
-        ScriptedFirm standby = holder.standby().dial(1, "|141=Y" + withModuli(17, 17));
+        ScriptedFirm standby = holder.standby().dial(1, "|141=Y" + accounts);
         run(100);
         holder.send("35=1|112=busy");
         run(1000);

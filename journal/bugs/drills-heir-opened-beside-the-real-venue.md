@@ -8,4 +8,6 @@
 
 **Fix.** A drill's members do not mark their archive as watched, so its heir opens only on the operator's word.
 
-**Test.** `PredecessorsTest.theHeirOfADrillNeedsTheOperatorsWordSinceTheRealVenueStillRuns`.
+**Failed try.** Another model tester showed on real processes that a drill's standby still made marks. `standby init` now hands the drill's mark on.
+
+**Test.** `PredecessorsTest.theHeirOfADrillNeedsTheOperatorsWordSinceTheRealVenueStillRuns` and `theHeirOfADrillsPromotedStandbyNeedsTheOperatorsWordToo`.

@@ -22,6 +22,14 @@ public final class DrillMark {
         keepInArchive(folder);
     }
 
+    /** A standby's file names no history, so the mark that it inherits is not its own, or is that of an earlier standby. */
+    static void handOn(ClusterFolder live, ClusterFolder standby) throws IOException {
+        Files.deleteIfExists(fileIn(standby));
+        if (Files.exists(fileIn(live))) {
+            set(standby);
+        }
+    }
+
     /** Storage that is mounted later hides what the restore wrote. */
     public static void keepInArchive(ClusterFolder folder) {
         Path archive = folder.archiveDir();

@@ -100,6 +100,7 @@ public final class StandbyFolder {
             FolderDisk.createFolders(path);
             try {
                 FolderEdits.inherit(live, standby);
+                DrillMark.handOn(live, standby);
                 witness.install(standby);
                 new Predecessors(standby).noteFollowed(live);
                 List<ProcessSpec> funds = liveProcesses.stream()

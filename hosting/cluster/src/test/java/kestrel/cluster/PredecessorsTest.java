@@ -449,6 +449,26 @@ class PredecessorsTest {
         assertThat(keep(renamed, "funds-0")).isEqualTo(Finding.NOTHING);
     }
 
+    @Test
+    void theHeirOfADrillsPromotedStandbyNeedsTheOperatorsWordToo() throws IOException {
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        ClusterFolder drill = restore(first, ALONE, false);
+        DrillMark.set(drill);
+        ClusterFolder standby = standbyOf(drill, "standby");
+        var _ = keep(standby, "funds-0", Whereabouts.NONE, promoted.sites());
+
+        assertThat(post(restore(standby, promoted, true)).failure()).contains("drill");
+    }
+
+    @Test
+    void theStandbyOfADrillsRealHeirIsNoDrill() throws IOException {
+        ClusterFolder drill = restore(first, ALONE, false);
+        DrillMark.set(drill);
+        ClusterFolder heir = restore(standbyOf(drill, "rehearsed"), ALONE, false);
+
+        assertThat(DrillMark.fileIn(standbyOf(heir, "real"))).doesNotExist();
+    }
+
     private static List<Outcome> pay(ClusterFolder open) {
         return new Predecessors(open).debts().stream().map(Debt::pay).toList();
     }
@@ -465,8 +485,12 @@ class PredecessorsTest {
     }
 
     private ClusterFolder standby(String name) {
-        ClusterFolder standby = new StandbyFolder(first, first.members(), 1, files.resolve(name), null)
-                .write(first.members(), 7, new WitnessPlace(attached.sites().witness(), null), _ -> {});
+        return standbyOf(first, name);
+    }
+
+    private ClusterFolder standbyOf(ClusterFolder live, String name) {
+        ClusterFolder standby = new StandbyFolder(live, live.members(), 1, files.resolve(name), null)
+                .write(live.members(), 7, new WitnessPlace(attached.sites().witness(), null), _ -> {});
         run(standby, Role.FUNDS);
         return standby;
     }

@@ -34,8 +34,8 @@ public final class MarketMaker {
     private final long account;
     private final int pair;
     private final long quantity;
-    /** Set on the client's thread whenever the protection is not in force. */
-    private static final AtomicBoolean unprotected = new AtomicBoolean(true);
+    /** From when the venue has accepted a protect until it pulls the ladder. The client's thread sets it. */
+    private static final AtomicBoolean isProtected = new AtomicBoolean();
     /** A quote's id must be above every earlier one's, also after a restart. */
     private long lastId = System.currentTimeMillis() * 1000;
 
@@ -70,7 +70,7 @@ public final class MarketMaker {
 
     private void run(MarketFeed feed, long firstPrice) throws InterruptedException {
         long price = firstPrice;
-        long quotedNanos = 0;
+        long sentNanos = System.nanoTime() - SECOND_NANOS;
         boolean quoting = false;
         while (true) {
             Item item = feed.poll(Duration.ofMillis(100));
@@ -79,19 +79,23 @@ public final class MarketMaker {
                 price = update.trades().getLast().price();
                 traded = true;
             }
-            // Quoting again each second makes up for quotes that were refused, or that the timer pulled.
-            boolean stale = System.nanoTime() - quotedNanos > SECOND_NANOS;
+            // Sending again each second makes up for what was refused, and for quotes that the timer pulled.
+            boolean stale = System.nanoTime() - sentNanos > SECOND_NANOS;
             if (!feed.isConnected()) {
                 if (quoting) {
                     client.send(new Request().quote(account, ++lastId, pair, Ladder.EMPTY), 0);
                 }
                 quoting = false;
-            } else if (stale || !quoting || (traded && !unprotected.get())) {
-                if (unprotected.getAndSet(false)) {
+            } else if (!isProtected.get()) {
+                // A quote behind a protect that is refused would stand unguarded.
+                if (stale) {
                     client.send(new Request().protect(account, ++lastId, pair, LEVELS_AT_RISK * quantity, 1000), 0);
+                    sentNanos = System.nanoTime();
                 }
+                quoting = false;
+            } else if (stale || !quoting || traded) {
                 client.send(new Request().quote(account, ++lastId, pair, ladderAround(price)), 0);
-                quotedNanos = System.nanoTime();
+                sentNanos = System.nanoTime();
                 quoting = true;
             }
         }
@@ -109,8 +113,10 @@ public final class MarketMaker {
 
     private static void onReport(Report report) {
         boolean denied = report.event == Event.REFUSED || report.event == Event.REJECTED;
-        if (report.event == Event.PULLED || (denied && report.request.action == Action.PROTECT)) {
-            unprotected.set(true);
+        if (report.event == Event.PULLED) {
+            isProtected.set(false);
+        } else if (report.event == Event.ACCEPTED && report.request.action == Action.PROTECT) {
+            isProtected.set(true);
         }
         boolean failed = report.event == Event.DONE && !report.level && report.outcome != Outcome.APPLIED;
         if (denied || failed || Set.of(Event.FILL, Event.REVERSAL, Event.PULLED).contains(report.event)) {

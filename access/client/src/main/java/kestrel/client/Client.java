@@ -235,7 +235,7 @@ public final class Client implements Agent {
         attachments.forEach(attachment -> attachment.window.openSlots().forEach(slot -> action.accept(slot.request)));
     }
 
-    /** By pair, when its breaker's pause ends, in microseconds since 1970, or zero if it was halted in an auction. {@link #markets} has only the state that an operator set. */
+    /** By pair, when its breaker's pause ends, in microseconds since 1970, or zero if it was halted in that pause. {@link #markets} has only the state that an operator set. */
     public CompletableFuture<Map<Integer, Long>> pauses() {
         return query(queries -> queries.pauses(gateway.lacksPartition()));
     }

@@ -85,6 +85,17 @@ class FixStatusTest extends FixScene {
         assertThat(ann.sync()).anyMatch(message -> ScriptedFirm.has(message, "35=f|326=3|58=state*"));
     }
 
+    /** A session whose news of pairs overtakes a long backlog of phases goes by this answer alone. */
+    @Test
+    void norDoesFundsTellItAsOneToASessionThatReturnsInTheHalt() {
+        pauseB();
+        ask(client -> client.operate(new SetPairState(0, PairState.AUCTION)));
+        ask(client -> client.operate(new SetHalted(true)));
+        run(100);
+
+        assertThat(ask(client -> client.pauses()).keySet()).containsExactly(1);
+    }
+
     private void pauseB() {
         Breaker breaker = new Breaker(1000, Breaker.MAX_MILLIS, Breaker.MAX_MILLIS);
         ask(client -> client.operate(new SetProtection(1, Protection.NONE.with(breaker))));

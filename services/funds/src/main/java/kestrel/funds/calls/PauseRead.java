@@ -2,7 +2,6 @@ package kestrel.funds.calls;
 
 import kestrel.funds.Barriers;
 import kestrel.funds.FundsState;
-import kestrel.protocol.Phase;
 import kestrel.protocol.funds.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ record PauseRead(FundsState state, Barriers.Wait results, long callId) implement
                 callId,
                 state.listing().pairs().stream()
                         .map(pair -> new Reply.Pauses.Pause(pair.id(), state.phases.pauseEndMicros(pair.id())))
-                        .filter(pause -> pause.endsAtMicros() != 0 || state.phases.of(pause.pair()) == Phase.SUSPENDED)
+                        .filter(pause -> state.phases.runningPauseEndMicros(pause.pair()) != 0)
                         .toList());
     }
 }

@@ -187,6 +187,10 @@ final class VenueClock {
         long earliest = heardAll ? middle(own, heard.getFirst().least, heard.getLast().least) : least;
         long latest = heardAll ? middle(own, heard.getFirst().most, heard.getLast().most) : most;
         boolean mayBeMiddle = own >= least && own <= most;
+        if (footing == Footing.GUESSED && latest - earliest > SMALL_MICROS && (mayBeMiddle || !heardAll)) {
+            // A late answer fits almost any clock, so it must not undo what earlier ones have shown.
+            return;
+        }
         if (mayBeMiddle && footing != Footing.AGREED) {
             mayBeAhead = true;
             moveTo(own, nowNanos);

@@ -106,6 +106,20 @@ class VenueClockTest {
         assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1100, -1100})
+    void aLateAnswerDoesNotUndoThatChoice(long errorMillis) {
+        loggedMicros = world.trueWallMicros();
+        world.host("a").jumpWallClock(Duration.ofMillis(errorMillis));
+        skewMicros.put("a", errorMillis * 1000);
+        start("a", "b");
+
+        world.host("b").pause(Duration.ofMillis(1500));
+        world.runFor(Duration.ofMillis(1500));
+
+        expectError(Duration.ZERO, 10, "a", "b");
+    }
+
     @Test
     void aClockThatWasOnceSlowDoesNotMakeAFastOneBelievable() {
         loggedMicros = world.trueWallMicros();

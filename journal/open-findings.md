@@ -36,26 +36,27 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Restores | Two venues may still pay if the notice goes to an image of the archive's whole disk. With one host's archive, `restore` advises `--without-notice`, and not the safer second `--archive`. A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
-| Archives | A host that never got `archive.toml` after a move to a bucket goes unnoticed. `down`'s own read has no time limit. A restored venue whose old archive expired the uncopied files passed `audit` (seen once). Storage that was never mounted cannot be told from a host's own folder. With `archive_funds_days = 0`, two `backup --to` may displace the pin that `shard rebuild` needs. The transfer lane's checkpoints are not inherited. If all old hosts are lost before a new twin has copied anything, reads name the gap, but no alarm does |
-| The standby | A member that is healed onto a spare without `witness.toml` leases only from the standby. With the standby away and all three members restarted, reads of the ledger fail at any transfer. A balance changes before the standby has the transfer |
-| Funds members | Two wrong wall clocks, or two commits that are delayed by over 5 s, can lengthen the lease of two members. `restart` and `process remove` take a silent process for dead from any host. Just after a cut of 30 s, the lease of two members may be over at once. A lagging peer may still give a member an older snapshot than its log's start |
+| Restores | A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
+| Archives | Storage that was never mounted cannot be told from a host's own folder. `standby init` beside a stale shard's folder may raise `archive_damaged` |
+| Funds members | A successor in a later partition may stop as replaced, if its move is not logged and it hears partition 0 first. An aborted split's copy that has also lost its snapshots may wait until its folder is emptied. A fetched snapshot is checked by its partition and stamp, and not by descent |
 | `audit` | It passes another partition's trades for 2 s after a change of fees, and after a halt that lies before the stretch that it replays |
-| The console | A gateway that is cut off with one member, or a detached standby's, shows a revoked operator's key which processes run. Each one's `/ready` tells anyone as much |
-| Memory | Several shards' full backlogs of the largest requests can exceed matching's heap, and no limit counts funds' `PartFills` ([figures](bugs/backlog-beside-full-books.md)) |
+| Memory | No limit counts funds' `PartFills`, which matters only with every table full at once ([figures](bugs/backlog-beside-full-books.md)) |
 | Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. `status` tells of a later HTTP quote before an earlier FIX quote with its id (seen once). In `send`, a `protect` with a misspelt pair guards nothing, and a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
 | FIX | A QuoteCancel under a rejected quote's id has no receipt, so its copy acts again (seen once). A takeover that cuts a tape's unsealed tail leaks some of the key's room until the next leader. A refused Logon can still displace the holder in a race for a key's last connection. If another session's quote keeps every level as it was, both sessions are told of those levels. A repeated QuoteID's `too_late` does not reach drop copies. With `memory_bytes` of 16 MB, a key's sessions stopped for good (seen once) |
-| Gateways | A `pair` notice can say `auction` as a pause ends, or `open` in a pause just after a gap or while funds is silent. Changes of pairs under 2 s apart put off the market feed's state while its lane is cut. Clients return to a gateway that is still catching up. 256 unanswered transfers stop a WebSocket that has a timer. Reads that are retried on `results_pending` use the rate each time |
-| Splits | Moving accounts' timers wait for a split's end. Only the Java library makes a freeze wait for the new partition |
+| Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected |
+| Splits | The Java library of `a553feb1` does not make a freeze wait for the new partition |
 
 ## Testers' leads that nobody has followed
 
-- A call that races `BlockingClient.close` got `IllegalStateException` in 3 of 150 tries, where the Javadoc has `ClientException`.
-- With an archive that is merely full, `up` once said that members cannot read part of the funds log.
-- With the partitions cut from each other, `process replace --timeout 30` took 67 s.
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
 
 ## Explained, and not fixed
+
+Four cases have no possible fix, since nothing that the venue can see tells them from a sound one:
+
+- A venue that is restored on a clone of a whole machine which kept its name, or is opened `--without-notice` and never reaches the old archive, [can pay beside the old one](fencing-an-old-history.md).
+- The lease of two members [stretches](bugs/late-commits-and-two-clocks-stretch-the-pairs-lease.md) if both their clocks are set back and both have just started, on an old disk and a replaced machine.
+- A gateway that is cut off cannot learn of a revocation, so [its console](bugs/standbys-console-keeps-a-revoked-key.md) still shows that key which processes run.
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
 
@@ -96,11 +97,3 @@ slowest of eight threads needed to be only a little behind the average.
 
 The same seed on an idle host had a result that took 33.9 s, so it does put clients that far behind. The simulator fails any run in which a
 cursor expires within the grace, with kills and old disks among its faults. The error now says how far behind the client was.
-
-## Two seeds of `sim --auctions --fix`
-
-Of 300 fresh ones at `0733a783`, these made no progress, and they still fail at `d36fabb4`. Neither showed a wrong answer. 
-
-**399651306626:** a session's requests stayed unanswered [behind a growing queue](bugs/session-starves-behind-a-long-queue.md). That has been fixed.
-
-**399651306665** [is fixed](bugs/emptied-member-refills-its-archive-slowly.md).

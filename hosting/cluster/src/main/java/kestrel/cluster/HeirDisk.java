@@ -43,15 +43,18 @@ public final class HeirDisk implements Disk {
 
     /** By folder, what the restore found of each log. */
     private final Map<String, Stretches> found;
+    /** Whether that had every folder at first. Earlier releases' restores noted none. */
+    private final boolean namedAll;
 
     private final Map<String, Long> measuredAtNanos = new ConcurrentHashMap<>();
     private final long recordMicros;
 
     public HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited) {
-        this(own, heir, inherited, Map.of());
+        this(own, heir, inherited, Map.of(), false);
     }
 
-    HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, Stretches> found) {
+    HeirDisk(Disk own, ClusterFile heir, InheritedFiles inherited, Map<String, Stretches> found, boolean namedAll) {
+        this.namedAll = namedAll;
         this.found = found;
         recordMicros = heir.tuning().recordMicros();
         this.own = own;
@@ -124,7 +127,7 @@ public final class HeirDisk implements Disk {
             names.removeAll(Set.copyOf(own.list(folder)));
             names.forEach(name -> copy(folder, name, process));
             own.syncFolder(folder);
-        } else if (!found.containsKey(folder)) {
+        } else if (!isGivenUp(folder) && !(logOf(folder).equals(folder) && found.containsKey(folder))) {
             return false;
         }
         // An archive that alone has part of a log may alone have its index and checkpoints.
@@ -134,6 +137,11 @@ public final class HeirDisk implements Disk {
         }
         touch(mark(folder), process);
         return true;
+    }
+
+    /** Whether the operator has said that what is out of reach is lost for good. */
+    boolean isGivenUp(String folder) {
+        return namedAll && Stream.of(folder, logOf(folder)).anyMatch(any -> inherited.limits.containsKey(any) && !found.containsKey(any));
     }
 
     private boolean isInReach(String log, long from) {

@@ -188,6 +188,21 @@ class EarlierRecordTest {
         assertThat(heirsArchive().pendingFolders()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anArchiveThatIsLostWholeIsGivenUpOnlyByDeletingItsLines(boolean isOfEarlierRelease) throws IOException {
+        write("a", SHARD, 120, TAG);
+        List<String> folders = List.of(SHARD, writeCheckpoints("a"));
+        record("a").handTo(heir(), 0);
+        ClusterFolder.deleteTree(files.resolve("a"));
+        assertThat(folders).noneMatch(folder -> heirsArchive().copyRest(folder, "twin"));
+
+        Path file = heir().credentialFile("inherited");
+        Files.writeString(file, Files.readString(file).replaceAll("(?s)\\[segments].*", isOfEarlierRelease ? "" : "[segments]\n"));
+
+        assertThat(folders).allMatch(folder -> heirsArchive().copyRest(folder, "twin") != isOfEarlierRelease);
+    }
+
     @Test
     void filesWhoseDaysAreOverAreNotWaitedFor() throws IOException {
         firstStamp = 0;

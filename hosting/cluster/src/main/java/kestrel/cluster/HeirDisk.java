@@ -141,7 +141,9 @@ public final class HeirDisk implements Disk {
 
     /** Whether the operator has said that what is out of reach is lost for good. */
     boolean isGivenUp(String folder) {
-        return namedAll && Stream.of(folder, logOf(folder)).anyMatch(any -> inherited.limits.containsKey(any) && !found.containsKey(any));
+        return namedAll
+                && Stream.of(folder, logOf(folder))
+                        .anyMatch(any -> inherited.limits.containsKey(any) && !found.containsKey(any));
     }
 
     private boolean isInReach(String log, long from) {

@@ -80,7 +80,8 @@ public final class HistoryFolders {
             return heir.inherited.names(ArchivePlace.LEDGER).isEmpty() && !heir.isGivenUp(ArchivePlace.LEDGER)
                     ? Optional.of(
                             "the older part of the ledger is still in the old archive, which cannot be read here. Mount it at"
-                                    + " archive/, or give its place in " + folder.credentialFile(InheritanceFile.NAME) + ". If it is lost for good, delete the lines under [segments] there")
+                                    + " archive/, or give its place in " + folder.credentialFile(InheritanceFile.NAME)
+                                    + ". If it is lost for good, delete the lines under [segments] there")
                     : Optional.empty();
         }
         Path ledger = folder.archiveDir().resolve(ArchivePlace.LEDGER);

@@ -85,7 +85,9 @@ public final class InheritanceFile {
         heir.unsettledFolders()
                 .forEach(folder -> toml.append(quoted(folder) + " = " + heir.inherited.limits.get(folder) + "\n"));
         toml.append("\n[segments]\n");
-        heir.unsettledFolders().forEach(folder -> toml.append(quoted(folder) + " = " + quoted(heir.inherited.stretches(folder).toString()) + "\n"));
+        heir.unsettledFolders()
+                .forEach(folder -> toml.append(quoted(folder) + " = "
+                        + quoted(heir.inherited.stretches(folder).toString()) + "\n"));
         try {
             DurableFiles.replace(file, toml.toString(), DurableFiles.PRIVATE);
         } catch (IOException e) {
@@ -132,7 +134,8 @@ public final class InheritanceFile {
                         true),
                 toml.has("segments")
                         ? byFolder(toml.table("segments"), (table, log) -> Stretches.parse(table.text(log)))
-                        : Map.of(), toml.has("segments"));
+                        : Map.of(),
+                toml.has("segments"));
     }
 
     private static <T> Map<String, T> byFolder(TomlFile table, BiFunction<TomlFile, String, T> value) {

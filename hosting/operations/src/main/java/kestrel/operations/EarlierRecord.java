@@ -46,8 +46,8 @@ final class EarlierRecord {
     private final Manifest manifest;
     private final ClusterFile saved;
     private final List<InheritedFiles.Source> archives = new ArrayList<>();
-    /** By service, those of which the new archive does not have all, as {@link #handTo} left it. */
-    private final Map<String, OwedRecord> unfilled = new LinkedHashMap<>();
+    /** By service, those of which {@link #handTo} has given the new archive any. */
+    private final Map<String, OwedRecord> handed = new LinkedHashMap<>();
 
     /** What a log in an archive shows of its history. */
     private enum Kinship {
@@ -89,10 +89,8 @@ final class EarlierRecord {
             heir.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
             for (OwedRecord owed : nameShortfalls()) {
                 // A log of which no archive was given begins anew, as it does after a backup that stands alone.
-                if (heir.pendingFolders().contains(owed.service())
-                        || (owed.missingAt().isPresent()
-                                && !files(heir, owed.service()).starts().isEmpty())) {
-                    unfilled.put(owed.service(), owed);
+                if (!files(heir, owed.service()).starts().isEmpty()) {
+                    handed.put(owed.service(), owed);
                 }
             }
             List<String> absent = unfinished.stream()
@@ -138,7 +136,7 @@ final class EarlierRecord {
     void handInventoryTo(ClusterFolder folder) {
         for (String process : folder.names()) {
             Path data = folder.dataDir(process);
-            unfilled.forEach((service, owed) -> {
+            handed.forEach((service, owed) -> {
                 if (Files.exists(data.resolve(Store.logPath(service)))) {
                     owed.inventory().saveIn(new Folder(new FolderDisk(data), Store.marksPath(service), saved.id()));
                 }
@@ -232,7 +230,7 @@ final class EarlierRecord {
         Cursor first = files.starts().isEmpty()
                 ? null
                 : files.startCursor(files.starts().first());
-        OwedRecord owed = unfilled.get(ServiceNames.funds(origin.partition()));
+        OwedRecord owed = handed.get(ServiceNames.funds(origin.partition()));
         if (owed != null
                 && owed.missingAt().isPresent()
                 && (first == null || owed.start().position() < first.position())) {

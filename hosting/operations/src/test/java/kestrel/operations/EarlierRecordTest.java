@@ -198,7 +198,9 @@ class EarlierRecordTest {
         assertThat(folders).noneMatch(folder -> heirsArchive().copyRest(folder, "twin"));
 
         Path file = heir().credentialFile("inherited");
-        Files.writeString(file, Files.readString(file).replaceAll("(?s)\\[segments].*", isOfEarlierRelease ? "" : "[segments]\n"));
+        Files.writeString(
+                file,
+                Files.readString(file).replaceAll("(?s)\\[segments].*", isOfEarlierRelease ? "" : "[segments]\n"));
 
         assertThat(folders).allMatch(folder -> heirsArchive().copyRest(folder, "twin") != isOfEarlierRelease);
     }

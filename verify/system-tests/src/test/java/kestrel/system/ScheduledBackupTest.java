@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A venue that nobody has backed up can be restored from its archive alone. */
 @Timeout(600)
@@ -170,10 +170,10 @@ class ScheduledBackupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRestoredVenueMissesTheOldestFilesOfItsRecord(boolean goAfterTheRestore) throws IOException {
+    @CsvSource({"false, 0", "true, 0", "true, 1000000000"})
+    void aRestoredVenueMissesTheOldestFilesOfItsRecord(boolean goAfterTheRestore, long copiedBytes) throws IOException {
         Path archive = files.resolve("old/archive");
-        try (TestCluster old = start("--set=backup_interval_ms=0", "--set=restore_copy_bytes=0")) {
+        try (TestCluster old = start("--set=backup_interval_ms=0", "--set=restore_copy_bytes=" + copiedBytes)) {
             while (FolderDisk.readOnly(archive).list("funds-0").size() < 4) {
                 old.trade(1000);
             }
@@ -195,6 +195,7 @@ class ScheduledBackupTest {
         Files.deleteIfExists(oldest);
 
         try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("new")))) {
+            Files.deleteIfExists(restored.folder.archiveDir().resolve("funds-0/" + FIRST));
             restored.succeed("up");
             assertThat(restored.run("audit").out()).contains("not checked: the archive of funds-0");
         }

@@ -365,8 +365,10 @@ class InputFilesTest {
     @Test
     void aTimeOfDayIsNoLevelIfItsHeadingSaysSo() throws IOException {
         assertThat(quotePlacesLevels("bids,local_time", "99:1,09:30")).containsExactly(true);
-        assertThatThrownBy(() -> quotePlacesLevels("bids,offers", "9:1,09:30"))
-                .hasMessageContaining("levels under another heading");
+        for (String heading : List.of("offers", "updated_asks", "updates", "realtime_offers")) {
+            assertThatThrownBy(() -> quotePlacesLevels("bids," + heading, "9:1,09:30"))
+                    .hasMessageContaining("levels under another heading");
+        }
     }
 
     @Test

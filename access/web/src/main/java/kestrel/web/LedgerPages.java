@@ -15,9 +15,10 @@ import kestrel.protocol.Reason;
 
 /** Searches the ledger, however old. These do not pass through funds, so the key's rights are checked here. Safe from any thread. */
 final class LedgerPages {
-    /** Each has places of its own, so that searches which wait for a dead shard keep out none that needs no shard. */
+    /** Each has places of its own, so that searches which wait for a dead shard keep out none that needs no shard, and polling streams no call. */
     private enum Kind {
         SETTLED,
+        STREAMED,
         CURRENT,
         ORDERS
     }
@@ -63,7 +64,7 @@ final class LedgerPages {
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
-        return search(Kind.SETTLED, key, () -> ledger.settledPage(PostTrade.search(key, from)))
+        return search(Kind.STREAMED, key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page -> new PostTrade(
                         key, page, from.after(page), cluster.secret().get().signing()));
     }

@@ -259,6 +259,24 @@ class DoorMemoryTest {
     }
 
     @Test
+    void norDoPostTradeStreams() throws IOException, InterruptedException {
+        openDoor(1024 * MIB);
+        ledger.isSlow = true;
+        try {
+            for (int stream = 0; stream < 4; stream++) {
+                web(reader).open("/v1/post-trade");
+            }
+            ledger.started.acquire(4);
+            ledger.isSlow = false;
+            ledger.next = 1;
+
+            web(reader).get("/v1/ledger").is(200, "{'more':true}");
+        } finally {
+            ledger.over.complete(true);
+        }
+    }
+
+    @Test
     void workCountsEvenAfterItsConnectionHasGone() throws IOException, InterruptedException {
         openDoor(16 * MIB);
         try (Socket _ = send("GET /slow HTTP/1.1\r\nHost: h\r\n" + key + "\r\n")) {
@@ -366,12 +384,13 @@ class DoorMemoryTest {
     /** As while a shard is down. */
     private static final class StuckLedger implements LedgerSource {
         volatile long next = Page.END;
+        volatile boolean isSlow;
         final Semaphore started = new Semaphore(0);
         final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
         @Override
         public Optional<Page> settledPage(Search search) {
-            return Optional.of(new Page(List.of(), Map.of(), next, 0, Set.of()));
+            return isSlow ? waitInVain() : Optional.of(new Page(List.of(), Map.of(), next, 0, Set.of()));
         }
 
         @Override

@@ -101,4 +101,22 @@ Model testers that wrote none of these read each change to an existing test, mod
 | The cases for a standby's console, two moves of a shard, lost oldest files and two WebSocket timers | Deleted with their fixes | **Weaker**: the first has no successor, and the others' do not run the whole story on real processes |
 | `PredecessorsTest`, `LossesTest`, `TwoSitesTest`, `LostShardTest`, `BackupTest`, `OperatorCommandsTest`, `CertificatesTest` | Set-up and helpers | As strict |
 
-The [restaging](bugs/test-deleted-a-folder-that-was-being-written.md) of `BackupTest` and `OrderRecordTest` has had no review.
+## After `2e5daa99`
+
+Again each verdict is that of a model which did not write the change. Tests that only gained cases or helpers are left out.
+
+| What | Change | Verdict |
+|---|---|---|
+| `BackupTest`, `OrderRecordTest` | [Restaged](bugs/test-deleted-a-folder-that-was-being-written.md) | As strict. The first has a file in a folder's place, and no longer covers a deleted folder |
+| The checker's bounds of a read | [Running sums](bugs/checker-stalls-the-load-that-it-judges.md) | As strict: the same bounds |
+| `StopLeaseTest`, `MemberDrill`, `FixBudgetTest` | The refusal's reason; the manual's 33 s; no Logon is skipped | Stricter |
+| `PredecessorsTest` | Fewer archives pass, and an opening on the operator's word posts a notice | Stricter. But its helper writes the marks, so it no longer shows that a starting process does |
+| `FixAbsentPartitionTest` | A MassQuote's refused copy gets no second report | As strict: it had required the bug |
+| `WebTradingTest`'s slow reader | Twenty long answers, and not one | **Weaker**: the silence that is allowed now follows an answer's size, where it was always 30 s. That is the cost of a timer that fires on time |
+| The rig `Member` | It stamps by `VenueClock`, as the product does | The same assertions on **milder** input: stamps no longer leap with a wall clock |
+| Cases of known issues | Deleted with their fixes | Those of a replaced member's archive, a discarded standby's, an absent archive and moved twins now have only unit or simulated tests. The second opening's does not send an order |
+
+Nobody else has read the stricter `replication.pml`, or the extracted set-up in `OldViewTest`, `ActiveVersionTest`, `FixTakeoverTest` and `MemberReplacementTest`.
+
+The outside recorder's judge was wrong twice. It wants `QuoteStatus` 0 for a quote of which no level stands; a second model agreed that 6 is right.
+And it takes a limit by value to trip at an account's last fill of an uncross. With seed 9103 the first fill, of 306, passed a limit of 300, and the second the pair's protection, so the venue's order of the two pulls was right.

@@ -36,13 +36,14 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Restores | A second restore from a backup in the archive only warns of records that are still in the first venue's bucket |
+| Restores | A second restore from a backup in the archive only warns of records that are still in the first venue's bucket. **Two venues may pay** if `restore --drill` is killed just before it marks the drill, if a late notice of a venue that opened on the operator's word misses an earlier heir, or after a restore from a copy of a bucket, which never tries the original. A bucket's endpoint that is changed back stays given up |
+| The standby | A rerun may say that nothing was done, and then act (two stagings failed). Its ledger's gaps are compared by size, and not by place |
 | Archives | Storage that was never mounted cannot be told from a host's own folder. `standby init` beside a stale shard's folder may raise `archive_damaged` |
 | Funds members | A successor in a later partition may stop as replaced, if its move is not logged and it hears partition 0 first. An aborted split's copy that has also lost its snapshots may wait until its folder is emptied. A fetched snapshot is checked by its partition and stamp, and not by descent |
 | `audit` | It passes another partition's trades for 2 s after a change of fees, and after a halt that lies before the stretch that it replays |
 | Memory | No limit counts funds' `PartFills`, which matters only with every table full at once ([figures](bugs/backlog-beside-full-books.md)) |
-| Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. `status` tells of a later HTTP quote before an earlier FIX quote with its id (seen once). In `send`, a `protect` with a misspelt pair guards nothing, and a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
-| FIX | A QuoteCancel under a rejected quote's id has no receipt, so its copy acts again (seen once). A takeover that cuts a tape's unsealed tail leaks some of the key's room until the next leader. A refused Logon can still displace the holder in a race for a key's last connection. If another session's quote keeps every level as it was, both sessions are told of those levels. A repeated QuoteID's `too_late` does not reach drop copies. With `memory_bytes` of 16 MB, a key's sessions stopped for good (seen once) |
+| Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. In `send`, a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
+| FIX | A refused Logon can still displace the holder in a race for a key's last connection |
 | Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected |
 | Splits | The Java library of `a553feb1` does not make a freeze wait for the new partition |
 

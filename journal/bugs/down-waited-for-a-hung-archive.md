@@ -1,6 +1,6 @@
 # `down` waited for ever for an archive that hung
 
-**Found by** a model, by reading, and staged with a file that blocks.
+**Found by** a model, by reading, and staged with an `archive.toml` that blocks.
 
 **How it showed.** If the archive's storage hung after the members had stopped, `down` never returned.
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import kestrel.cli.input.ListingFiles;
@@ -22,9 +21,8 @@ class ShortArchiveTest {
     void anArchiveThatHangsCountsAsShort(@TempDir Path files) throws IOException, InterruptedException {
         ClusterFolder.create(files.resolve("k"), new ClusterPlan(Layout.SMALL), ListingFiles.small(1));
         ClusterFolder folder = ClusterFolder.open(files.resolve("k"));
-        Path pipe =
-                Files.createDirectories(folder.archiveDir().resolve("funds-0")).resolve("0".repeat(20) + ".segment");
-        // Opening a pipe blocks until it has a writer.
+        Path pipe = folder.credentialFile("archive");
+        // Reading a pipe blocks until it has a writer. A segment would not do, since it is opened for writing too.
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
 

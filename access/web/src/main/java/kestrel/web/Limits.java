@@ -46,4 +46,9 @@ final class Limits {
     static final int MARKET_PAIRS = 1000;
 
     private Limits() {}
+
+    /** A peer that has yet to read messages with no pings inside gets as long as it would have had for them all. */
+    static long allowedSilenceNanos(long silenceNanos, long unsplitBytes) {
+        return Math.min(silenceNanos * (1 + Math.ceilDiv(unsplitBytes, UNPINGED_BYTES)), SILENCE_NANOS);
+    }
 }

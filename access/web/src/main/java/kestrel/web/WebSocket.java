@@ -258,9 +258,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         return unsplitBytes > 0;
     }
 
-    /** Such a message has no pings inside, so the peer gets as long as it would have had for them all. */
     private long allowedSilenceNanos() {
-        return Math.min(silenceNanos * (1 + Math.ceilDiv(unsplitBytes, Limits.UNPINGED_BYTES)), Limits.SILENCE_NANOS);
+        return Limits.allowedSilenceNanos(silenceNanos, unsplitBytes);
     }
 
     /** Later pings carry the number too, since a peer need answer only the latest. */

@@ -3,6 +3,7 @@ package kestrel.replication;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -50,14 +51,17 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
     private final Mesh mesh;
     private final Host host;
     private final VenueClock clock;
+    private final BooleanSupplier stampsLeap;
     private final Store<Stateless> store;
     private @Nullable ReplicatedLog log;
     private int entriesWanted;
     private boolean couldServe = true;
     private boolean snapshots;
 
-    Member(Mesh mesh, Disk disk) {
+    /** @param stampsLeap whether it stamps by its own wall clock, and so knows the venue's time only from the log */
+    Member(Mesh mesh, Disk disk, BooleanSupplier stampsLeap) {
         this.mesh = mesh;
+        this.stampsLeap = stampsLeap;
         mesh.listen();
         host = new Host(mesh, disk);
         group = new Group(host, 0);
@@ -70,7 +74,7 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
                 group::skewMicros);
-        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop, clock::bestMicros);
+        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop, () -> stampsLeap.getAsBoolean() ? 0 : clock.bestMicros());
     }
 
     public static void init(ClusterSpec spec, Disk disk, Membership first) {
@@ -120,7 +124,8 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 entriesWanted = Math.max(0, entriesWanted - 1);
                 Encoder batch =
                         new BatchWriter(0).finish(leader.epoch(), log().log.end() - log().commit());
-                log().append(Stamp.next(log().lastStamp(), clock.bestMicros(), 0), new Decoder().wrap(batch));
+                long micros = stampsLeap.getAsBoolean() ? host.platform().wallMicros() : clock.bestMicros();
+                log().append(Stamp.next(log().lastStamp(), micros, 0), new Decoder().wrap(batch));
             }
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log().log.flush();

@@ -21,7 +21,10 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Membership;
 import kestrel.simworld.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -95,6 +98,18 @@ class ReplacedMachineTest {
         trio.assertGoesOnFrom(committed);
     }
 
+    @Nested
+    @ParameterizedClass
+    @ValueSource(booleans = {false, true})
+    class WithWrongClocks {
+        @Parameter
+        boolean stampsLeap;
+
+        @BeforeEach
+        void chooseStamps() {
+            trio.stampsLeap = stampsLeap;
+        }
+
     @ParameterizedTest
     @CsvSource({"a,-30", "c,-30", "a,3600", "b,3600", "d,3600", "d,-3600"})
     void norIfOneClockIsWrong(String machine, int seconds) {
@@ -134,6 +149,23 @@ class ReplacedMachineTest {
         trio.await(successor::hasRecovered);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
+    void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
+        trio.host("a").jumpWallClock(Duration.ofSeconds(atA));
+        trio.host("c").jumpWallClock(Duration.ofSeconds(atC));
+        trio.host("b").cutPower();
+        trio.runSeconds(60);
+        List.of("a", "c").forEach(name -> trio.host(name).cutPower());
+        trio.runSeconds(15);
+        List.of("a", "c").forEach(trio::start);
+        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+        replaceWithAMemberOut();
+
+        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+    }
+    }
+
     @Test
     void aLateCommitDoesNotLengthenTheLease() {
         trio.host("b").cutPower();
@@ -169,22 +201,6 @@ class ReplacedMachineTest {
         List.of("a", "c").forEach(name -> trio.host(name).cutPower());
         List.of("a", "c").forEach(trio::start);
         trio.commit();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
-    void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
-        trio.host("a").jumpWallClock(Duration.ofSeconds(atA));
-        trio.host("c").jumpWallClock(Duration.ofSeconds(atC));
-        trio.host("b").cutPower();
-        trio.runSeconds(60);
-        List.of("a", "c").forEach(name -> trio.host(name).cutPower());
-        trio.runSeconds(15);
-        List.of("a", "c").forEach(trio::start);
-        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
-        replaceWithAMemberOut();
-
-        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
     }
 
     @ParameterizedTest

@@ -35,6 +35,9 @@ public final class Trio {
     public final World world = new World(1);
     private final Map<String, Member> members = new TreeMap<>();
 
+    /** Stamps then follow the leader's wall clock at once, which is harsher than {@link VenueClock} allows. */
+    boolean stampsLeap;
+
     public Trio() {
         NAMES.forEach(name -> Member.init(SPEC, host(name).disk(), Membership.ALL));
     }
@@ -50,7 +53,7 @@ public final class Trio {
     /** The other methods know it by its machine. */
     Member start(String name, String machine, ClusterSpec file) {
         Host host = host(machine);
-        members.put(machine, host.start(platform -> new Member(new Mesh(platform, file, name), host.disk())));
+        members.put(machine, host.start(platform -> new Member(new Mesh(platform, file, name), host.disk(), () -> stampsLeap)));
         return member(machine);
     }
 

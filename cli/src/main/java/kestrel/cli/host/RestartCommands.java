@@ -38,7 +38,8 @@ public final class RestartCommands {
 
     @Command(
             name = "restart",
-            description = "Restarts this machine's processes one at a time, with this release and no refused order.")
+            description =
+                    "Restarts this machine's processes as others cover for them, with this release and no refused order.")
     public static final class Restart implements Runnable {
         @Mixin
         SiteOptions options = new SiteOptions();

@@ -36,7 +36,7 @@ public final class RunOptions {
             names = "--workload",
             paramLabel = "W",
             description = "default, steady, one-pair, one-account, heavy-trading, many-connections, reads, quiet-pair,"
-                    + " sweeps, cancel-waves, last-unit, listing, listing-capped, auction, crash or panic.")
+                    + " sweeps, cancel-waves, last-unit, listing, listing-capped, auction, quotes, crash or panic.")
     String workload = "default";
 
     @Option(

@@ -74,7 +74,12 @@ public final class Member implements Agent, Store.Owner<Member.Stateless> {
                 group.peers.stream().map(Group.Peer::link).toList(),
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
                 group::skewMicros);
-        consensus = new Consensus(group, store, () -> {}, () -> couldServe && !group.mayStop, () -> stampsLeap.getAsBoolean() ? 0 : clock.bestMicros());
+        consensus = new Consensus(
+                group,
+                store,
+                () -> {},
+                () -> couldServe && !group.mayStop,
+                () -> stampsLeap.getAsBoolean() ? 0 : clock.bestMicros());
     }
 
     public static void init(ClusterSpec spec, Disk disk, Membership first) {

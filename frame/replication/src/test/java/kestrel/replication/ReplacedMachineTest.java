@@ -110,60 +110,60 @@ class ReplacedMachineTest {
             trio.stampsLeap = stampsLeap;
         }
 
-    @ParameterizedTest
-    @CsvSource({"a,-30", "c,-30", "a,3600", "b,3600", "d,3600", "d,-3600"})
-    void norIfOneClockIsWrong(String machine, int seconds) {
-        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
-        trio.host(machine).jumpWallClock(Duration.ofSeconds(seconds));
-        replaceWithAMemberOut();
-        Cursor committed = trio.commit();
+        @ParameterizedTest
+        @CsvSource({"a,-30", "c,-30", "a,3600", "b,3600", "d,3600", "d,-3600"})
+        void norIfOneClockIsWrong(String machine, int seconds) {
+            SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+            trio.host(machine).jumpWallClock(Duration.ofSeconds(seconds));
+            replaceWithAMemberOut();
+            Cursor committed = trio.commit();
 
-        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
-        trio.assertGoesOnFrom(committed);
-    }
-
-    /** As when a time server that both follow is wrong. */
-    @ParameterizedTest
-    @CsvSource({"30,false", "90,false", "90,true"})
-    void norIfBothClocksAreSetBack(int seconds, boolean reboots) {
-        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
-        replaceWithAMemberOut();
-        trio.commit();
-        List.of("a", "c").forEach(name -> trio.host(name).jumpWallClock(Duration.ofSeconds(-seconds)));
-        if (reboots) {
-            restart("c", Disk.INTACT, old);
+            assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+            trio.assertGoesOnFrom(committed);
         }
 
-        assertWaitsBesideTheOldMachine("a", Disk.OLD, old, seconds);
-    }
+        /** As when a time server that both follow is wrong. */
+        @ParameterizedTest
+        @CsvSource({"30,false", "90,false", "90,true"})
+        void norIfBothClocksAreSetBack(int seconds, boolean reboots) {
+            SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+            replaceWithAMemberOut();
+            trio.commit();
+            List.of("a", "c").forEach(name -> trio.host(name).jumpWallClock(Duration.ofSeconds(-seconds)));
+            if (reboots) {
+                restart("c", Disk.INTACT, old);
+            }
 
-    @Test
-    void itsSuccessorIsNotHurriedByTwoClocksThatLeapAhead() {
-        var _ = imageAsItIsCutOffWithAMemberOut();
-        List.of("a", "d").forEach(name -> trio.host(name).jumpWallClock(Duration.ofHours(1)));
-        move("d");
-        Member successor = trio.start("c", "d", movedFile());
+            assertWaitsBesideTheOldMachine("a", Disk.OLD, old, seconds);
+        }
 
-        trio.runSeconds(30);
-        assertThat(successor.hasRecovered()).isFalse();
-        trio.await(successor::hasRecovered);
-    }
+        @Test
+        void itsSuccessorIsNotHurriedByTwoClocksThatLeapAhead() {
+            var _ = imageAsItIsCutOffWithAMemberOut();
+            List.of("a", "d").forEach(name -> trio.host(name).jumpWallClock(Duration.ofHours(1)));
+            move("d");
+            Member successor = trio.start("c", "d", movedFile());
 
-    @ParameterizedTest
-    @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
-    void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
-        trio.host("a").jumpWallClock(Duration.ofSeconds(atA));
-        trio.host("c").jumpWallClock(Duration.ofSeconds(atC));
-        trio.host("b").cutPower();
-        trio.runSeconds(60);
-        List.of("a", "c").forEach(name -> trio.host(name).cutPower());
-        trio.runSeconds(15);
-        List.of("a", "c").forEach(trio::start);
-        SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
-        replaceWithAMemberOut();
+            trio.runSeconds(30);
+            assertThat(successor.hasRecovered()).isFalse();
+            trio.await(successor::hasRecovered);
+        }
 
-        assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
-    }
+        @ParameterizedTest
+        @CsvSource({"3600,-3600", "-3600,3600", "20,0", "0,20"})
+        void clocksThatStayWrongNeitherStopARestartNorStretchItsTime(int atA, int atC) {
+            trio.host("a").jumpWallClock(Duration.ofSeconds(atA));
+            trio.host("c").jumpWallClock(Duration.ofSeconds(atC));
+            trio.host("b").cutPower();
+            trio.runSeconds(60);
+            List.of("a", "c").forEach(name -> trio.host(name).cutPower());
+            trio.runSeconds(15);
+            List.of("a", "c").forEach(trio::start);
+            SimDisk.Image old = imageAsItIsCutOffWithAMemberOut();
+            replaceWithAMemberOut();
+
+            assertWaitsBesideTheOldMachine("a", Disk.OLD, old);
+        }
     }
 
     @Test

@@ -53,7 +53,9 @@ public final class Trio {
     /** The other methods know it by its machine. */
     Member start(String name, String machine, ClusterSpec file) {
         Host host = host(machine);
-        members.put(machine, host.start(platform -> new Member(new Mesh(platform, file, name), host.disk(), () -> stampsLeap)));
+        members.put(
+                machine,
+                host.start(platform -> new Member(new Mesh(platform, file, name), host.disk(), () -> stampsLeap)));
         return member(machine);
     }
 

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.client.Event;
@@ -34,13 +33,30 @@ public final class MarketMaker {
     private final long account;
     private final int pair;
     private final long quantity;
-    /** From when the venue has accepted a protect until it pulls the ladder. The client's thread sets it. */
-    private static final AtomicBoolean isProtected = new AtomicBoolean();
+    private final Protection protection;
     /** A quote's id must be above every earlier one's, also after a restart. */
     private long lastId = System.currentTimeMillis() * 1000;
 
-    private MarketMaker(BlockingClient client, long account, int pair, long quantity) {
+    /** Follows the reports, on the client's thread. They include those of other programs that trade for the account. */
+    private static final class Protection {
+        private int pair = -1;
+        /** From when the venue has accepted this program's protect until it pulls that pair's ladder. */
+        private volatile boolean holds;
+
+        void onReport(Report report) {
+            if (report.own && report.event == Event.ACCEPTED && report.request.action == Action.PROTECT) {
+                pair = report.pair;
+                holds = true;
+            } else if (report.event == Event.PULLED && report.pair == pair) {
+                holds = false;
+            }
+            print(report);
+        }
+    }
+
+    private MarketMaker(BlockingClient client, Protection protection, long account, int pair, long quantity) {
         this.client = client;
+        this.protection = protection;
         this.account = account;
         this.pair = pair;
         this.quantity = quantity;
@@ -58,12 +74,13 @@ public final class MarketMaker {
         List<Address> gateways = Arrays.stream(args[4].split(",")).map(Address::parse).toList();
         List<URI> endpoints = Arrays.stream(args[5].split(",")).map(URI::create).toList();
         ClientOptions options = new ClientOptions(gateways, key, secret).accounts(Accounts.range(account, account));
-        try (BlockingClient client = BlockingClient.connect(options, PATIENCE, MarketMaker::onReport);
+        Protection protection = new Protection();
+        try (BlockingClient client = BlockingClient.connect(options, PATIENCE, protection::onReport);
                 MarketFeed feed = MarketFeed.open(options, endpoints, List.of(args[1]), PATIENCE)) {
             int pair = client.markets().pair(args[1]).id();
             // The maker of another pair must not keep this one's timer running.
             client.cancelOnDisconnect(account, pair, Duration.ofSeconds(2));
-            new MarketMaker(client, account, pair, client.markets().lots(pair, args[3]))
+            new MarketMaker(client, protection, account, pair, client.markets().lots(pair, args[3]))
                     .run(feed, client.markets().ticks(pair, args[2]));
         }
     }
@@ -86,7 +103,7 @@ public final class MarketMaker {
                     client.send(new Request().quote(account, ++lastId, pair, Ladder.EMPTY), 0);
                 }
                 quoting = false;
-            } else if (!isProtected.get()) {
+            } else if (!protection.holds) {
                 // A quote behind a protect that is refused would stand unguarded.
                 if (stale) {
                     client.send(new Request().protect(account, ++lastId, pair, LEVELS_AT_RISK * quantity, 1000), 0);
@@ -111,13 +128,8 @@ public final class MarketMaker {
         return levels.build();
     }
 
-    private static void onReport(Report report) {
+    private static void print(Report report) {
         boolean denied = report.event == Event.REFUSED || report.event == Event.REJECTED;
-        if (report.event == Event.PULLED) {
-            isProtected.set(false);
-        } else if (report.event == Event.ACCEPTED && report.request.action == Action.PROTECT) {
-            isProtected.set(true);
-        }
         boolean failed = report.event == Event.DONE && !report.level && report.outcome != Outcome.APPLIED;
         if (denied || failed || Set.of(Event.FILL, Event.REVERSAL, Event.PULLED).contains(report.event)) {
             System.out.println(report);

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.cluster.Credential;
 import kestrel.protocol.Pair;
+import kestrel.protocol.Request;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -26,7 +28,7 @@ class ExampleMakerTest {
     @Test
     void itQuotesOnceItIsProtected() throws Exception {
         Pair pair = venue.newPair();
-        Process maker = start(pair, 1);
+        Process maker = start(venue.newAccount(), pair, 1);
         try {
             TestVenue.await(() -> hasOrders(pair));
         } finally {
@@ -37,7 +39,7 @@ class ExampleMakerTest {
     /** Three times the quantity overflows, so the protect is rejected. A quote would be printed too, as it would fail. */
     @Test
     void itSendsNoQuoteWhileItsProtectIsDenied() throws Exception {
-        Process maker = start(venue.newPair(), Long.MAX_VALUE / 2);
+        Process maker = start(venue.newAccount(), venue.newPair(), Long.MAX_VALUE / 2);
         try (Stream<String> lines = maker.inputReader().lines()) {
             List<String> answers = lines.filter(line -> line.matches("(rejected|done) .*"))
                     .limit(4)
@@ -49,13 +51,33 @@ class ExampleMakerTest {
         }
     }
 
+    @Test
+    void norOnceAnotherProgramsProtectForItsAccountIsAccepted() throws Exception {
+        long account = venue.newAccount();
+        Pair other = venue.newPair();
+        Process maker = start(account, venue.newPair(), Long.MAX_VALUE / 2);
+        try (Stream<String> lines = maker.inputReader().lines()) {
+            Iterator<String> answers =
+                    lines.filter(line -> line.matches("(rejected|done) .*")).iterator();
+            assertThat(answers.next()).startsWith("rejected bad_quantity");
+
+            venue.operator().send(new Request().protect(account, 1, other.id(), 5, 1000), 0);
+            venue.operator().drain();
+
+            assertThat(Stream.generate(answers::next).limit(4))
+                    .allMatch(line -> line.startsWith("rejected bad_quantity"));
+        } finally {
+            maker.destroyForcibly().waitFor();
+        }
+    }
+
     private boolean hasOrders(Pair pair) {
         Stream.Builder<Integer> pairs = Stream.builder();
         venue.operator().listOrders(order -> pairs.add(order.pair()));
         return pairs.build().anyMatch(id -> id == pair.id());
     }
 
-    private Process start(Pair pair, long lots) throws IOException {
+    private Process start(long account, Pair pair, long lots) throws IOException {
         Credential key = venue.folder().operator();
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -63,7 +85,7 @@ class ExampleMakerTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 SOURCE,
-                Long.toString(venue.newAccount()),
+                Long.toString(account),
                 pair.name(),
                 venue.operator().markets().priceText(pair.id(), 100),
                 venue.operator().markets().quantityText(pair.id(), lots),

@@ -54,7 +54,8 @@ final class Market {
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
-    private PairState toldState = PairState.OPEN;
+    /** Null while subscribers differ, since a depth had a state of which no news had come. */
+    private @Nullable PairState toldState = PairState.OPEN;
 
     Market(int pair, PriceLevels levels) {
         this.pair = pair;
@@ -73,11 +74,12 @@ final class Market {
 
     /** The state is the one that a depth would have now. If the change ends a pause, its uncross follows as news of its own. */
     void tell(Notice.PairChanged notice) {
-        toldState = auction.phase().shown(notice.pair().state());
+        PairState shown = auction.phase().shown(notice.pair().state());
+        toldState = shown;
         offer(new PairNews(
                 seq,
                 new Notice.PairChanged(
-                        notice.timeMicros(), notice.change(), notice.pair().withState(toldState))));
+                        notice.timeMicros(), notice.change(), notice.pair().withState(shown))));
     }
 
     /** For when no news of pairs can come. */
@@ -89,9 +91,10 @@ final class Market {
 
     private void tell(Auction now, Heading heading) {
         told = now;
-        toldState = now.phase().shown(heading.state);
+        PairState shown = now.phase().shown(heading.state);
+        toldState = shown;
         top = null;
-        offer(new AuctionNews(pair, seq, heading.timeMicros, toldState, now));
+        offer(new AuctionNews(pair, seq, heading.timeMicros, shown, now));
     }
 
     void startAt(BookPage.Sequence last) {
@@ -166,9 +169,8 @@ final class Market {
     void start(Feed feed, Heading heading) {
         // So that all subscribers have had the same.
         tellAuction(heading);
-        if (feeds.isEmpty()) {
-            toldState = told.phase().shown(heading.state);
-        }
+        PairState shown = told.phase().shown(heading.state);
+        toldState = feeds.isEmpty() || toldState == shown ? shown : null;
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
         refreshBest();
         if (rest == null) {

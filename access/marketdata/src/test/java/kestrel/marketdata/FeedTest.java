@@ -202,4 +202,19 @@ class FeedTest {
 
         assertThat(book).isEqualTo(expected).hasSize(levels - 4);
     }
+
+    @Test
+    void aFeedThatJoinedInAShortOpeningIsToldOfTheNextHaltWithoutNews() {
+        Market.Heading halted = new Market.Heading(0, 0, PairState.HALTED, 0);
+        market.start(new Feed(0, () -> {}, source, queues), halted);
+        Feed later = new Feed(0, () -> {}, source, queues);
+        market.start(later, new Market.Heading(0, 0, PairState.OPEN, 0));
+
+        market.tellState(halted);
+        market.tellState(halted);
+
+        assertThat(later.poll()).isInstanceOf(Depth.class);
+        assertThat(later.poll()).isEqualTo(new AuctionNews(0, 0, 0, PairState.HALTED, Auction.NONE));
+        assertThat(later.poll()).isNull();
+    }
 }

@@ -8,18 +8,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cli.output.LossRows;
 import kestrel.cluster.ArchivePlace;
-import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.DrillMark;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HistoryFolders;
-import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.operations.ArchivedBackups;
 import kestrel.operations.Backup;
@@ -167,15 +165,11 @@ public final class BackupCommands {
                                     later
                                             + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
-                ClusterFolder restored = restore.into(dir, hosts, basePort, keptKeys, drill);
-                if (drill) {
-                    DrillMark.set(restored);
-                } else {
+                Optional<String> doubt = restore.into(dir, hosts, basePort, keptKeys, drill, archives);
+                if (!drill) {
                     Progress.say(
-                            new Predecessors(restored)
-                                    .note(FolderEdits.saved(from), archives, restore.replaced())
-                                    .map(
-                                            doubt -> "this venue cannot end the old cluster: " + doubt
+                            doubt.map(
+                                            why -> "this venue cannot end the old cluster: " + why
                                                     + ". Restore again with an --archive for each funds host's, where that cluster has it. If they are lost, this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice")
                                     .orElse(
                                             "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"));

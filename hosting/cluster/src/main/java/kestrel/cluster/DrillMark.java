@@ -11,7 +11,7 @@ public final class DrillMark {
 
     private DrillMark() {}
 
-    /** For a folder that has just been restored. */
+    /** For a new folder, before it gets its cluster file. */
     public static void set(ClusterFolder folder) {
         try {
             DurableFiles.write(fileIn(folder), "", DurableFiles.PRIVATE);

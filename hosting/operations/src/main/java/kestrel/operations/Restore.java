@@ -9,15 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DrillMark;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.Placer;
+import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -58,6 +61,7 @@ public final class Restore {
     private long history;
     private @Nullable ClusterFolder restored;
     private @Nullable Venue replaced;
+    private Optional<String> doubt = Optional.empty();
 
     /**
      * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
@@ -146,11 +150,6 @@ public final class Restore {
         return FolderEdits.uncertified(restored == null ? saved : restored);
     }
 
-    /** The last venue that {@link #into} replayed. */
-    public Venue replaced() {
-        return Objects.requireNonNull(replaced);
-    }
-
     /** The number of the history that {@link #into} began. */
     public long history() {
         return history;
@@ -163,17 +162,27 @@ public final class Restore {
      * @param basePort where the lowest port goes, with all others following, or zero to keep them
      * @param keptKeys those known not to have been revoked since the backup
      * @param drill whether the venue may open and pay without ending the old cluster
+     * @param named the archives that the operator named
+     * @return why the venue could not end the old cluster
      */
-    public ClusterFolder into(Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys, boolean drill) {
+    public Optional<String> into(
+            Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys, boolean drill, List<Path> named) {
         Rehoming rehoming = new Rehoming(hosts, basePort);
         if (reach.forks().isEmpty()) {
             // Otherwise only the replay will tell of all hosts, and this need not wait for it.
             rehoming.requireKnown(saved.members());
         }
         record.ledgerGap(false).ifPresent(Progress::say);
-        restored = FolderEdits.restore(
-                saved, rehoming.apply(saved.members()), path, folder -> fill(folder, rehoming, keptKeys, drill));
-        return restored;
+        restored = FolderEdits.restore(saved, rehoming.apply(saved.members()), path, folder -> {
+            fill(folder, rehoming, keptKeys, drill);
+            // Before the cluster file, so that a restore that is killed leaves no venue that can start without them.
+            if (drill) {
+                DrillMark.set(folder);
+            } else {
+                doubt = new Predecessors(folder).note(saved, named, Objects.requireNonNull(replaced));
+            }
+        });
+        return doubt;
     }
 
     private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys, boolean drill) {

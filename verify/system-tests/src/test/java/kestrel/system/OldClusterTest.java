@@ -235,6 +235,27 @@ class OldClusterTest {
         }
     }
 
+    /** A folder that has its cluster file can be started, so a restore that is killed then must have nothing left to write. */
+    @Test
+    void aRestoreSaysWhomItsVenueEndsBeforeItsFolderCanBeStarted() throws IOException {
+        try (TestCluster old = new TestCluster(files.resolve("old"))) {
+            var _ = backUp(old);
+
+            try (TestCluster drill = restore("drill", "--drill");
+                    TestCluster real = restore("real")) {
+                assertWrittenBeforeClusterFile(
+                        drill.folder, "credentials/drill-" + drill.folder.file().history());
+                assertWrittenBeforeClusterFile(real.folder, "credentials/predecessors/own.folder");
+            }
+        }
+    }
+
+    private static void assertWrittenBeforeClusterFile(ClusterFolder folder, String file) throws IOException {
+        assertThat(Files.getLastModifiedTime(folder.path().resolve(file)))
+                .as(file)
+                .isLessThanOrEqualTo(Files.getLastModifiedTime(folder.path().resolve("cluster.toml")));
+    }
+
     /** Leaves it stopped, and returns where its notices would be. */
     private Path backUp(TestCluster old) {
         old.upAndFund();

@@ -64,7 +64,7 @@ Asking the old members to acknowledge the notice would need no marks. It was dro
 
 - An old cluster in which no member reaches the archive, or whose archives `restore` could not write to. Only a lease closes that.
 - A restore on a clone of the whole machine or server that keeps its name. It has the same files and the same place as the original after a crash, and the original never learns of it.
-- A venue that opened on the operator's word, [while it reaches no old archive](bugs/venue-opened-on-a-word-was-never-ended.md).
+- A venue that opened on the operator's word, [while it reaches no old archive](bugs/venue-opened-on-a-word-was-never-ended.md), or [not that of an earlier heir](bugs/late-notice-missed-an-earlier-heir.md).
 - What the old cluster confirms between the restore and the opening. It is undone, as the runbook says.
 
 ## Cost

@@ -6,6 +6,6 @@
 
 **Cause.** A backup in the archive names only the folder around it.
 
-**Fix.** `restore` also notes the folders that the copy's marks name, for funds to try once the venue is open. A bucket cannot be noted so, since its marks have no key.
+**Fix.** `restore` also notes the folders that the copy's marks name, for funds to try once the venue is open. Buckets [came later](heir-of-a-buckets-copy-never-signed-the-original.md).
 
 **Test.** `PredecessorsTest.aVenueThatWasRestoredFromACopySignsTheOriginalThatComesBack`.

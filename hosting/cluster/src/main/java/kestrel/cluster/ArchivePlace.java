@@ -226,13 +226,18 @@ public final class ArchivePlace {
     private void leave(BucketSpec former, BucketSpec next) {
         ArchiveSpot spot = ArchiveSpot.of(former);
         WatchedArchive present = WatchedArchive.in(disk(next));
+        if (present.isGivenUp()) {
+            // Its old marks cannot be told from new ones, and must not hold again while the members look elsewhere.
+            throw new CommandException(next + " was left before, so a restore from it could not end this cluster."
+                    + " Delete the objects in " + next + "/" + WatchedArchive.FOLDER + "/, and run this again");
+        }
         try {
             WatchedArchive original = WatchedArchive.in(disk(former));
             original.giveUp(spot);
             new EndNotices(original.disk).afreshAfter(history).ifPresent(new EndNotices(present.disk)::post);
         } catch (UncheckedIOException e) {
             if (present.marks(clusterId, Watcher.of(cluster.file())).stream()
-                    .anyMatch(mark -> mark.spot().equals(spot))) {
+                    .anyMatch(mark -> spot.continues(mark.spot()))) {
                 throw new CommandException(
                         former
                                 + " cannot be marked as left, so a venue that is restored from there would open beside this one: "

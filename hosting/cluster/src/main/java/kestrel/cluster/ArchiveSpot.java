@@ -21,15 +21,16 @@ import kestrel.runtime.FolderDisk;
  *
  * @param birth when the file system last changed the inode of the {@link ArchiveOwner}'s mark
  * @param address a bucket's, or {@code HOST:PATH} for a network mount. Empty for a machine's own disk
+ * @param region a bucket's, and otherwise empty
  */
 record ArchiveSpot(
-        String birth, String address, String machine, long device, long inode, String path, String realPath) {
+        String birth, String address, String region, String machine, long device, long inode, String path, String realPath) {
     /** Machines that were made from one image may share the first. */
     private static final String THIS_MACHINE =
             Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));
 
     static ArchiveSpot of(BucketSpec bucket) {
-        return new ArchiveSpot("", bucket.toString(), "", 0, 0, "", "");
+        return new ArchiveSpot("", bucket.toString(), bucket.region(), "", 0, 0, "", "");
     }
 
     /** Blocks, and throws {@link UncheckedIOException} while the folder cannot be reached. */
@@ -46,6 +47,7 @@ record ArchiveSpot(
             return new ArchiveSpot(
                     birth.toString(),
                     disk.networkAddress(),
+                    "",
                     THIS_MACHINE,
                     (Long) Files.getAttribute(folder, "unix:dev"),
                     (Long) Files.getAttribute(folder, "unix:ino"),
@@ -57,17 +59,30 @@ record ArchiveSpot(
     }
 
     static ArchiveSpot read(Decoder in) {
-        return new ArchiveSpot(in.text(), in.text(), in.text(), in.i64(), in.i64(), in.text(), in.text());
+        return new ArchiveSpot(in.text(), in.text(), in.text(), in.text(), in.i64(), in.i64(), in.text(), in.text());
     }
 
     Encoder write(Encoder out) {
         return out.text(birth)
                 .text(address)
+                .text(region)
                 .text(machine)
                 .i64(device)
                 .i64(inode)
                 .text(path)
                 .text(realPath);
+    }
+
+    boolean isBucket() {
+        return !region.isEmpty();
+    }
+
+    /** This bucket, with the key of another. */
+    BucketSpec withKeyOf(BucketSpec other) {
+        int endpointEnd = address.indexOf('/', address.indexOf("://") + "://".length());
+        String[] names = address.substring(endpointEnd + 1).split("/", 2);
+        return new BucketSpec(
+                address.substring(0, endpointEnd), region, names[0], names[1], other.accessKey(), other.secretKey());
     }
 
     boolean isLocal() {

@@ -83,8 +83,15 @@ public final class Predecessors implements OldArchives {
         places.removeIf(place -> place.startsWith(cluster.path()));
         List<Path> reached = places.stream().distinct().filter(this::canPostIn).toList();
         // A backup in a copy of the archive knows only that copy, whose marks name the original.
-        List<Path> distinct = Stream.concat(
-                        places.stream(), places.stream().flatMap(place -> originalsOf(place, backup.file())))
+        Originals originals = new Originals(List.of(Watcher.of(backup.file()), Watcher.thatLogged(last, backup.file())), cluster.file().id());
+        for (Path place : places.stream().distinct().toList()) {
+            if (!Files.isRegularFile(place)) {
+                originals.readFolder(place);
+            } else {
+                originals.readBucket(bucket(place), reached.contains(place));
+            }
+        }
+        List<Path> distinct = Stream.concat(places.stream(), originals.folders())
                 .filter(place -> !place.startsWith(cluster.path()))
                 .distinct()
                 .toList();
@@ -101,6 +108,7 @@ public final class Predecessors implements OldArchives {
                         isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
+            originals.noteBuckets(i -> notes.resolve(AWAY + (distinct.size() + i) + BUCKET));
             Optional<Sites> pair = inherits
                     ? OldWitness.notedIn(backup)
                     : Optional.of(last.sites()).filter(Sites::hasStandby);
@@ -126,20 +134,6 @@ public final class Predecessors implements OldArchives {
             return WatchedArchive.doubt(archives(), cluster.file().id(), upTo().cluster());
         } catch (UncheckedIOException | CommandException e) {
             return Optional.of(String.valueOf(e.getMessage()));
-        }
-    }
-
-    private static Stream<Path> originalsOf(Path storage, ClusterFile old) {
-        try {
-            return WatchedArchive.in(HistoryFolders.of(storage, old.history()))
-                    .marks(old.id(), Watcher.of(old))
-                    .stream()
-                    .flatMap(mark -> Stream.of(mark.spot().path(), mark.spot().realPath()))
-                    .filter(path -> !path.isEmpty())
-                    .map(path -> HistoryFolders.storageOf(Path.of(path)));
-        } catch (UncheckedIOException _) {
-            // It is a bucket's file, or out of reach.
-            return Stream.empty();
         }
     }
 

@@ -66,9 +66,7 @@ final class Succession {
         postNotices();
         // Only now, since a member that takes its mark back looks for a notice one last time.
         doubt = doubt.isEmpty() ? doubtAbout(upTo.cluster()).orElse("") : doubt;
-        for (long rival : rivals.tailSet(upTo.history(), false)) {
-            doubt = doubt.isEmpty() && doubtAbout(Watcher.restoredAs(rival)).isPresent() ? mayRun(rival) : doubt;
-        }
+        doubt = doubt.isEmpty() ? missed(rivals).map(Succession::mayRun).orElse("") : doubt;
         // A standby that cannot read the witness grants leases until it has seen its own notice.
         return doubt.isEmpty() ? new Posting(Fence.STOPS_WITHIN_NANOS + leaseNanos, "") : Posting.failed(doubt);
     }
@@ -94,28 +92,50 @@ final class Succession {
     /** After {@link #sign}, so an archive with this venue's notice is known to have its signature. */
     void postNotices() {
         // Other heirs' come first, since a repeat goes only by the noted ones.
-        archives.reversed()
-                .forEach(archive -> new EndNotices(archive.disk)
-                        .post(history, UUID.randomUUID().toString()));
+        archives.reversed().forEach(archive -> postIn(new EndNotices(archive.disk)));
     }
 
-    /** For a venue that is open already. A later heir that signed first has not learnt of it, and ends it by its notice here. */
+    /**
+     * For a venue that is open already. A later heir that signed first has not learnt of it, and ends it by its notice here. An earlier
+     * one looks only in its own archive, so the notice is owed until it is there too.
+     */
     Outcome postLate() {
-        List<EndNotices> untold = archives.stream()
+        OptionalLong successor = successorIn(untold());
+        if (successor.isPresent()) {
+            return new Outcome(false, successor);
+        }
+        NavigableSet<Long> rivals = sign();
+        List<EndNotices> untold = untold();
+        if (!untold.isEmpty() && rivals.higher(history) != null) {
+            return new Outcome(false, successorIn(untold));
+        }
+        untold.reversed().forEach(this::postIn);
+        return missed(rivals).isEmpty() ? Outcome.PAID : Outcome.OWED;
+    }
+
+    private void postIn(EndNotices notices) {
+        notices.post(history, UUID.randomUUID().toString());
+    }
+
+    private List<EndNotices> untold() {
+        return archives.stream()
                 .map(archive -> new EndNotices(archive.disk))
                 .filter(notices -> !notices.afresh().contains(history))
                 .toList();
-        if (untold.isEmpty()) {
-            return Outcome.PAID;
-        }
-        OptionalLong successor = untold.stream()
+    }
+
+    private OptionalLong successorIn(List<EndNotices> untold) {
+        return untold.stream()
                 .flatMapToLong(notices -> notices.afreshAfter(history).stream())
                 .max();
-        if (successor.isPresent() || sign().higher(history) != null) {
-            return new Outcome(false, successor);
-        }
-        postNotices();
-        return Outcome.PAID;
+    }
+
+    /** An earlier heir that may look in none of the archives. */
+    private Optional<Long> missed(NavigableSet<Long> rivals) {
+        return rivals.stream()
+                .filter(rival -> rival > upTo.history() && rival < history)
+                .filter(rival -> doubtAbout(Watcher.restoredAs(rival)).isPresent())
+                .findFirst();
     }
 
     private Optional<String> doubtAbout(Watcher cluster) {

@@ -61,6 +61,10 @@ final class WatchedArchive {
         touch(givenUp(bucket));
     }
 
+    boolean isGivenUp() {
+        return disk.listAfresh(FOLDER).contains(givenUp(spot()));
+    }
+
     /**
      * Why notices in all of the archives might not stop a cluster. Most of its members must look in them, since the rest commit nothing.
      * And every member must have used one, so that two venues which each find this have an archive in common, even if a machine was

@@ -469,6 +469,110 @@ class PredecessorsTest {
         assertThat(DrillMark.fileIn(standbyOf(heir, "real"))).doesNotExist();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpenVenueGoesOnTryingAnEarlierHeirThatItsNoticeMissed(boolean awayAtTheOpening) throws IOException {
+        ClusterFolder earlier = open(restore(first, ALONE, false));
+        Path away = Files.move(earlier.archiveDir(), files.resolve("away"));
+        ClusterFolder vouched = restore(first, ALONE, false);
+        if (!awayAtTheOpening) {
+            new Predecessors(vouched).sign();
+        }
+        assertThat(pay(vouched)).containsOnly(Outcome.OWED);
+        assertThat(noticeFor(first)).hasValue(vouched.file().history());
+
+        Files.move(away, earlier.archiveDir());
+
+        assertThat(pay(vouched)).contains(Outcome.PAID);
+        assertThat(noticeFor(earlier)).hasValue(vouched.file().history());
+    }
+
+    @Test
+    void anOpenVenueIsEndedByALaterOneThatKnewOnlyAnEarlierHeirsArchive() throws IOException {
+        ClusterFolder earlier = open(restore(first, ALONE, false));
+        Path away = Files.move(first.archiveDir(), files.resolve("away"));
+        ClusterFolder vouched = restore(first, ALONE, false);
+        ClusterFolder later = open(restore(earlier, ALONE, true));
+
+        Files.move(away, first.archiveDir());
+
+        assertThat(pay(vouched))
+                .contains(new Outcome(false, OptionalLong.of(later.file().history())));
+    }
+
+    @Test
+    void aVenueThatWasRestoredFromACopyOfABucketSignsTheOriginalThatComesBack() throws IOException {
+        try (MemoryBucket original = new MemoryBucket("east", "original", "id");
+                MemoryBucket copy = new MemoryBucket("west", "copy", "id")) {
+            ClusterFolder vouched = restoreFromCopy(original, copy);
+            run(vouched, Role.FUNDS);
+            assertThat(post(vouched).failure()).contains("no archive of it is known");
+
+            original.isAway = false;
+
+            assertThat(pay(vouched)).contains(Outcome.PAID);
+            assertThat(noticeFor(first)).hasValue(vouched.file().history());
+            ClusterFolder later = open(restore(first, ALONE, false));
+            assertThat(noticeFor(vouched)).hasValue(later.file().history());
+        }
+    }
+
+    @Test
+    void aVenueThatWasRestoredFromAFoldersCopyInABucketSignsTheFolder() throws IOException {
+        try (MemoryBucket copy = new MemoryBucket("west", "copy", "id");
+                Stream<Path> tree = Files.walk(first.archiveDir())) {
+            for (Path file : tree.filter(Files::isRegularFile).toList()) {
+                copy.objects.put(
+                        copy.spec.prefix() + "/" + first.archiveDir().relativize(file), Files.readAllBytes(file));
+            }
+            ClusterFolder vouched = restoreFrom(copy);
+
+            assertThat(pay(vouched)).contains(Outcome.PAID);
+            assertThat(noticeFor(first)).hasValue(vouched.file().history());
+        }
+    }
+
+    @Test
+    void anEndpointThatWasLeftIsTakenAgainOnlyWithoutItsOldMarks() throws IOException {
+        try (MemoryBucket left = new MemoryBucket("east", "archive", "id");
+                MemoryBucket next = new MemoryBucket("east", "archive", "id")) {
+            ArchivePlace place = new ArchivePlace(first);
+            place.use(left.spec);
+            run(first, Role.FUNDS);
+            next.objects.putAll(left.objects);
+            place.use(next.spec);
+            run(first, Role.FUNDS);
+
+            assertThatThrownBy(() -> place.use(left.spec)).hasMessageContaining("site/venue/watched/");
+            assertThat(place.bucket()).hasValue(next.spec);
+            assertThat(next.objects.keySet())
+                    .filteredOn(key -> key.contains("given-up"))
+                    .hasSize(1);
+
+            left.objects.keySet().removeIf(key -> key.contains("/watched/"));
+            place.use(left.spec);
+            run(first, Role.FUNDS);
+
+            assertThat(post(restore(first, ALONE, false)).failure()).isEmpty();
+        }
+    }
+
+    /** The first cluster archives in the original, which is copied and then goes away. */
+    private ClusterFolder restoreFromCopy(MemoryBucket original, MemoryBucket copy) throws IOException {
+        new ArchivePlace(first).use(original.spec);
+        run(first, Role.FUNDS);
+        copy.objects.putAll(original.objects);
+        original.isAway = true;
+        return restoreFrom(copy);
+    }
+
+    private ClusterFolder restoreFrom(MemoryBucket bucket) throws IOException {
+        Path backup = Files.createDirectories(files.resolve("fetched"));
+        FolderEdits.saveWithoutKeys(first, first.members(), backup);
+        ArchivePlace.noteBucket(Files.writeString(files.resolve("named.toml"), ArchivePlace.toml(bucket.spec)), backup);
+        return restoreFrom(backup, ALONE);
+    }
+
     private static List<Outcome> pay(ClusterFolder open) {
         return new Predecessors(open).debts().stream().map(Debt::pay).toList();
     }

@@ -39,6 +39,7 @@ class WatchMarkTest {
         return new ArchiveSpot(
                 "[7]",
                 parts[0],
+                "",
                 parts[1],
                 Long.parseLong(parts[2]),
                 2,

@@ -24,7 +24,14 @@ import kestrel.runtime.FolderDisk;
  * @param region a bucket's, and otherwise empty
  */
 record ArchiveSpot(
-        String birth, String address, String region, String machine, long device, long inode, String path, String realPath) {
+        String birth,
+        String address,
+        String region,
+        String machine,
+        long device,
+        long inode,
+        String path,
+        String realPath) {
     /** Machines that were made from one image may share the first. */
     private static final String THIS_MACHINE =
             Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));

@@ -72,7 +72,10 @@ final class Originals {
     private void read(Function<Watcher, WatchedArchive> archiveOf, Optional<BucketSpec> copy) {
         for (Watcher old : clusters) {
             try {
-                archiveOf.apply(old).marks(clusterId, old).forEach(mark -> marked.merge(mark.spot(), copy, (known, next) -> known.or(() -> next)));
+                archiveOf
+                        .apply(old)
+                        .marks(clusterId, old)
+                        .forEach(mark -> marked.merge(mark.spot(), copy, (known, next) -> known.or(() -> next)));
             } catch (UncheckedIOException _) {
                 // It is out of reach.
             }

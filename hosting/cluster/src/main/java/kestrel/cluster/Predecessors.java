@@ -83,7 +83,9 @@ public final class Predecessors implements OldArchives {
         places.removeIf(place -> place.startsWith(cluster.path()));
         List<Path> reached = places.stream().distinct().filter(this::canPostIn).toList();
         // A backup in a copy of the archive knows only that copy, whose marks name the original.
-        Originals originals = new Originals(List.of(Watcher.of(backup.file()), Watcher.thatLogged(last, backup.file())), cluster.file().id());
+        Originals originals = new Originals(
+                List.of(Watcher.of(backup.file()), Watcher.thatLogged(last, backup.file())),
+                cluster.file().id());
         for (Path place : places.stream().distinct().toList()) {
             if (!Files.isRegularFile(place)) {
                 originals.readFolder(place);

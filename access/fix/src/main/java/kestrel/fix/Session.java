@@ -416,16 +416,22 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-        Runnable takeOver = () -> copy.tape.takeOver(tape -> withStore(tape, this::begin));
+        Runnable takeOver =
+                () -> requireNonNull(search).settle(() -> copy.tape.takeOver(tape -> withStore(tape, this::begin)));
         if (!seat.hold(copy.tape.heldBytes())) {
             turnAway(SHORT_OF_MEMORY);
         } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
             fresh.prepare(copy, takeOver);
-        } else if (!copy.isNew() && mayLackRoom(copy)) {
+        } else if (copy.isNew() ? hasChoiceOfPartitions() : mayLackRoom(copy)) {
             fresh.findRoom(takeOver);
         } else {
             takeOver.run();
         }
+    }
+
+    /** A new session displaces nobody, but a Logon that is refused after the takeover would have fixed where it is stored. */
+    private boolean hasChoiceOfPartitions() {
+        return markets().listing().firstPartitions() > 1;
     }
 
     /** For the same slices, the connection that has the session makes room by going. But a rival may be waiting for its modulus. */

@@ -3,6 +3,7 @@ package kestrel.fix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.client.RemoteTape;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One try at finding a session's tape. A new session whose accounts share a partition is stored there, so that it needs no other.
- * Accounts can change, so the partition that its name picks has the tape or else a <em>signpost</em> to it. That is written first and
- * never dropped. So a session has one tape, and wherever one is found, it is the right one.
+ * Accounts can change, so the partition that its name picks has the tape or else a <em>signpost</em> to it. That is written first, once
+ * the Logon has been found good, and never dropped. So a session has one tape, and wherever one is found, it is the right one.
  */
 final class TapeSearch {
     /** How long a new session waits for its accounts' partition, before it is stored by its name. */
@@ -26,6 +27,8 @@ final class TapeSearch {
 
     private int awaited;
     private boolean over;
+    /** Writes the signpost that the tape which was found still lacks. */
+    private @Nullable Supplier<CompletableFuture<?>> pointing;
 
     /** The sequel gets a view of the tape, which may be empty, or null if another try is needed. */
     TapeSearch(SessionContext context, Client keeper, Logon logon, Consumer<@Nullable RemoteTape> sequel) {
@@ -65,6 +68,19 @@ final class TapeSearch {
         });
     }
 
+    /** Makes the place that was found the session's for good. If that needs another try, the search's sequel runs again in place of this one. */
+    void settle(Runnable settled) {
+        if (pointing == null) {
+            settled.run();
+            return;
+        }
+        over = false;
+        then(pointing.get(), _ -> {
+            over = true;
+            settled.run();
+        });
+    }
+
     boolean awaitsAbsentPartition() {
         return !over && keeper.isAway(awaited);
     }
@@ -86,10 +102,12 @@ final class TapeSearch {
             RemoteTape home = answer.value();
             if (answer.denial() == Reason.FORBIDDEN) {
                 finish(null);
-            } else if (home == null) {
+            } else if (home == null || (home.end() == 0 && !home.mayBecomeSignpost())) {
+                // It is away, or short of room and so might refuse the session behind its signpost.
                 finish(named);
             } else if (!over) {
-                then(named.pointTo(home), _ -> finish(home.behind(named)));
+                pointing = () -> named.pointTo(home);
+                finish(home.behind(named));
             }
         });
     }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Action;
@@ -233,6 +232,26 @@ class FixAbsentPartitionTest extends FixScene {
         firm.expectOnly("150=4|11=a");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRefusedLogonDoesNotDecideWhereItIsStored(int partitionOfName) {
+        ScriptedFirm firm = storedIn(partitionOfName, "KESTREL");
+        firm.dial(0, "|9002=3|789=50").expect("35=5|58=NextExpectedMsgSeqNum too high*");
+
+        assertIsThenStoredWithAccountTwo(firm);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norDoesOneForWhoseAccountsNoGatewayHasRoom(int partitionOfName) {
+        firm("CROWD").logOn(0, withModuli(2, 16));
+        firm("THRONG").logOn(1, withModuli(2, 16));
+        ScriptedFirm firm = storedIn(partitionOfName, "KESTREL");
+        firm.dial(0, "|9002=1-40%18=1").expect("35=5|58=too_many_connections*");
+
+        assertIsThenStoredWithAccountTwo(firm);
+    }
+
     @Test
     void itsNameStillFindsItUnderOtherAccounts() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
@@ -298,17 +317,15 @@ class FixAbsentPartitionTest extends FixScene {
         return firm;
     }
 
-    private ScriptedFirm storedApartFromAccountTwo() {
-        return storedIn(1, "KESTREL").logOn(0, "").logOn(0, "|141=Y|9002=2");
+    private void assertIsThenStoredWithAccountTwo(ScriptedFirm firm) {
+        firm.logOn(0, "|141=Y|9002=2").sync();
+        stopPartition();
+
+        firm.logOn(1, "|9002=2").send("35=1|112=there").expect("35=0|112=there");
     }
 
-    /** Unless its first Logon names only another partition's accounts. */
-    private ScriptedFirm storedIn(int partition, String target) {
-        return IntStream.range(0, 100)
-                .mapToObj(each -> new ScriptedFirm(world, "FIRM-" + each, target))
-                .filter(firm -> firm.sessionName() % 2 == partition)
-                .findFirst()
-                .orElseThrow();
+    private ScriptedFirm storedApartFromAccountTwo() {
+        return storedIn(1, "KESTREL").logOn(0, "").logOn(0, "|141=Y|9002=2");
     }
 
     private void stopPartition() {

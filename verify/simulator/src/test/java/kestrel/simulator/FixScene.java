@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
@@ -101,6 +102,15 @@ abstract class FixScene {
         return new ScriptedFirm(world, name, "KESTREL");
     }
 
+    /** Of two partitions, unless its first Logon names only another partition's accounts. */
+    ScriptedFirm storedIn(int partition, String target) {
+        return IntStream.range(0, 100)
+                .mapToObj(each -> new ScriptedFirm(world, "FIRM-" + each, target))
+                .filter(firm -> firm.sessionName() % 2 == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
     ScriptedFirm dropCopy() {
         return new ScriptedFirm(world, "COPY", "KESTREL-COPY");
     }
@@ -144,6 +154,12 @@ abstract class FixScene {
 
     static String massCancel(String id) {
         return "35=q|11=" + id + "|530=7|60=20270101-00:00:00";
+    }
+
+    static String withModuli(int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(each -> "1-40%" + each + "=1")
+                .collect(Collectors.joining(",", "|9002=", ""));
     }
 
     static String onB(String request) {

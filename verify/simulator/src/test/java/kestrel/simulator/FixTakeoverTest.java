@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
@@ -171,11 +169,5 @@ class FixTakeoverTest extends FixScene {
         world.network().healAll();
 
         standby.expect("35=A");
-    }
-
-    private static String withModuli(int first, int last) {
-        return IntStream.rangeClosed(first, last)
-                .mapToObj(each -> "1-40%" + each + "=1")
-                .collect(Collectors.joining(",", "|9002=", ""));
     }
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""fix.md: a refused Logon changes nothing, and a session is stored with its accounts. Twelve new sessions are first refused with an account of
-one partition, and then log on with one of the other. With the first partition down, all must log on again. The control has no refused Logon.
+"""faults.md: the other partitions go on while one is down. Twelve new FIX sessions then log on with an account of the healthy one.
+In the control they have logged on once before.
 """
 
 import sys
@@ -23,9 +23,7 @@ def stage(cluster):
     cluster.deposit([(2, "EUR", 1000), (3, "EUR", 1000)], "opening")
     key, names = cluster.key(), [f"R{n}" for n in range(12)]
     answer(Fix(cluster.fix[0], key, "WARM"))
-    for name in names:
-        if not CONTROL and answer(Fix(cluster.fix[0], key, name, logon=[(9002, 3), (789, 50)]))[35] != "5":
-            raise NotStaged("a Logon that expects too high a number was not refused")
+    for name in names if CONTROL else []:
         fix = Fix(cluster.fix[0], key, name, logon=[(9002, 2)])
         if answer(fix)[35] != "A":
             raise NotStaged("no Logon in a healthy cluster")
@@ -34,7 +32,7 @@ def stage(cluster):
     members = [p["name"] for p in cluster.processes() if p["role"] == "funds"]
     cluster.kill(*members[3:5])
     time.sleep(3)
-    returners = [Fix(cluster.fix[0], key, name, 2, logon=[(9002, 2)]) for name in names]
+    returners = [Fix(cluster.fix[0], key, name, 2 if CONTROL else 1, logon=[(9002, 2)]) for name in names]
     refusals = [message.get(58) for message in map(answer, returners) if message[35] != "A"]
     return bool(refusals), f"{len(refusals)} of {len(names)} sessions of the healthy partition were refused: {set(refusals)}"
 

@@ -10,8 +10,7 @@ So did that of a session whose ladder had filled while it was being counted.
 **Fix.** The tape keeps the id of the session's last quote on each pair. A level with a higher id, in an event or a listing, is another's. A count is now the listed levels less those that ended since the listing began,
 and any Logon with an uncounted ladder makes one.
 
-A later quote that keeps every level as it was leaves no trace. Those levels still bear the first session's id, and both sessions are told of them. That is open, and has a case among the known issues.
-Funds knows the pair's last id, but no listing gives it, and a gap's fills cannot be placed before or after that quote. Asking for it apart from the listing was weighed and not built: a late answer would hide fills of the session's own ladder.
+A later quote that keeps every level as it was leaves no trace. That was [a bug of its own](kept-levels-were-told-to-the-session-that-lost-them.md).
 
 **Tests.** `FixLaddersTest.aLadderThatWasReplacedMeanwhileIsNoLongerTheSessions` and `aLadderIsCountedAlthoughItsLevelsEndWhileTheyAreListed`.
 

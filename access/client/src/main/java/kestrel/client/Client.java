@@ -269,6 +269,11 @@ public final class Client implements Agent {
                 queries.fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, false, 0, tradeSeq)));
     }
 
+    /** For the venue's own doors: see {@link AccountReply.LastQuote}. */
+    public CompletableFuture<Long> lastQuoteNumber(long account, int pair) {
+        return query(queries -> queries.lastQuoteNumber(account, pair));
+    }
+
     /** One account's resting orders, in one pair or {@link Request#ALL_PAIRS}, and the cursor at which they are true. */
     public CompletableFuture<AccountOrders> openOrders(long account, int pair) {
         return openOrders(account, pair, _ -> true, () -> {})

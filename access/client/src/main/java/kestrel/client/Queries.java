@@ -75,6 +75,14 @@ final class Queries {
         return calls.make(ownerOf(account), read, AccountReply.FateOf.class).thenApply(AccountReply.FateOf::fate);
     }
 
+    CompletableFuture<Long> lastQuoteNumber(long account, int pair) {
+        return calls.make(
+                        ownerOf(account),
+                        id -> new AccountCall.ReadLastQuote(id, account, pair),
+                        AccountReply.LastQuote.class)
+                .thenApply(AccountReply.LastQuote::number);
+    }
+
     CompletableFuture<AccountOrders> openOrders(long account, int pair, IntPredicate hasRoom, Runnable onPutOff) {
         return calls.readOrders(
                         ownerOf(account), id -> new AccountCall.ReadOrders(id, account, pair), hasRoom, onPutOff)

@@ -31,6 +31,8 @@ final class GapRepair {
         final Map<OrderTable.Id, OpenOrder> listed = new HashMap<>();
         final Set<OrderTable.Id> touched = new HashSet<>();
         final Map<QuotedPairs.Key, Set<QuotedPairs.Level>> ladders = new HashMap<>();
+        final Map<QuotedPairs.Key, Long> lastQuotes = new HashMap<>();
+        final CompletableFuture<Void> ownersKnown = new CompletableFuture<>();
         Runnable dropDecided = () -> {};
         boolean listing;
     }
@@ -69,7 +71,9 @@ final class GapRepair {
         Attempt next = new Attempt();
         next.dropDecided = store.markSent(logon.accounts());
         attempt = next;
-        step(next, client.sync(), () -> {
+        step(next, readLastQuotes(next).thenCompose(_ -> client.sync()), () -> {
+            next.lastQuotes.forEach(store.quoted::onLastQuote);
+            next.ownersKnown.complete(null);
             next.listing = true;
             store.quoted.startListing();
             CompletableFuture<Void> listed = client.listOrders(order -> {
@@ -85,10 +89,28 @@ final class GapRepair {
         });
     }
 
+    /** Completes once the ladders that were taken over unseen are no longer the session's, unless this attempt is given up. */
+    CompletableFuture<Void> whenOwnersKnown() {
+        return attempt == null || !store.quoted.hasUncounted(logon.accounts())
+                ? CompletableFuture.completedFuture(null)
+                : attempt.ownersKnown;
+    }
+
     void onEvent(Report event) {
         if (attempt != null && attempt.listing && event.side != null) {
             attempt.touched.add(new OrderTable.Id(event.account, event.clientOrderId));
         }
+    }
+
+    /** Also of the pairs that are not in doubt yet, as a gap may still join this attempt. */
+    private CompletableFuture<Void> readLastQuotes(Attempt into) {
+        return CompletableFuture.allOf(store.quoted
+                .inUse()
+                .filter(key -> logon.accounts().contains(key.account()))
+                .map(key -> venue.client()
+                        .lastQuoteNumber(key.account(), key.pair())
+                        .thenAccept(number -> into.lastQuotes.put(key, number)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** The calls fail while a shard is down, which must not end the session. */

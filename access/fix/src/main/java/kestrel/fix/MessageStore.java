@@ -260,7 +260,7 @@ final class MessageStore {
     Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
         inUse.addAll(sent.accounts());
-        inUse.addAll(quoted.accountsInUse());
+        quoted.inUse().forEach(pair -> inUse.add(pair.account()));
         return inUse;
     }
 

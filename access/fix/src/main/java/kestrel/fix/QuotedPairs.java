@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Decoder;
@@ -29,6 +30,9 @@ final class QuotedPairs {
 
     /** Of a ladder that has had events which the session missed. */
     private static final int UNCOUNTED = -1;
+
+    /** The last id of a pair that an earlier release recorded. */
+    private static final long UNRECORDED = Long.MAX_VALUE;
 
     record Key(long account, int pair) {}
 
@@ -63,9 +67,13 @@ final class QuotedPairs {
         /** A level of a later quote shows that another session has taken the pair over, although this one missed that. */
         void onLevelOf(long quoteId) {
             if (quoteId > stored().lastId) {
-                isOwn = false;
-                levels = 0;
+                disown();
             }
+        }
+
+        void disown() {
+            isOwn = false;
+            levels = 0;
         }
 
         void count(Set<Level> listed) {
@@ -171,9 +179,21 @@ final class QuotedPairs {
         return pairs.values().stream().anyMatch(quoted -> quoted.isOwn);
     }
 
-    /** Until a level shows who quoted last in a gap, a fill is better told twice than never. */
+    /** For a gap. An earlier release's record does not say whether a quote was on its way, and a fill is better told twice than never. */
     void assumeOwn() {
-        changeEach(_ -> true, quoted -> quoted.isOwn = true);
+        changeEach(_ -> true, quoted -> quoted.isOwn |= quoted.lastId == UNRECORDED);
+    }
+
+    /**
+     * A quote that keeps every level leaves no trace in them, so only its number shows that the pair was taken over. Call this
+     * once all that funds had accepted when it gave the number has been told.
+     */
+    void onLastQuote(Key key, long number) {
+        change(key.account, key.pair, quoted -> {
+            if (quoted.levels == UNCOUNTED && number > quoted.lastId) {
+                quoted.disown();
+            }
+        });
     }
 
     /** For pairs whose events the session misses. What may stand there counts until {@link #onListed}. */
@@ -238,12 +258,10 @@ final class QuotedPairs {
     }
 
     /** Those in which the session has a ladder, or one on its way. */
-    List<Long> accountsInUse() {
+    Stream<Key> inUse() {
         return pairs.entrySet().stream()
                 .filter(each -> each.getValue().isInUse())
-                .map(each -> each.getKey().account)
-                .distinct()
-                .toList();
+                .map(Map.Entry::getKey);
     }
 
     void clear() {
@@ -267,7 +285,7 @@ final class QuotedPairs {
             } else if (quoted.isOwn) {
                 quoted.levels = UNCOUNTED;
             }
-            quoted.lastId = in.hasRemaining() ? in.varint() : Long.MAX_VALUE;
+            quoted.lastId = in.hasRemaining() ? in.varint() : UNRECORDED;
         }
     }
 

@@ -373,7 +373,7 @@ final class VenueSession implements ReportListener {
                 dropDecided.run();
             }
         });
-        CompletableFuture<Boolean> enough = synced.copy();
+        CompletableFuture<Boolean> enough = synced.thenCombine(repair.whenOwnersKnown(), (done, _) -> done);
         context.after(CATCH_UP, () -> enough.complete(false));
         then(enough, _ -> {
             Runnable open = onOpen;

@@ -244,6 +244,10 @@ public final class FundsState {
         return quotes.receipt(account, clientOrderId, pair);
     }
 
+    public long lastQuoteNumber(long account, int pair) {
+        return quotes.lastNumber(account, pair);
+    }
+
     Pair pairOf(int order) {
         return pairs[orders.pair(order)];
     }

@@ -73,7 +73,11 @@ final class QuoteState {
     }
 
     boolean isNewest(Request quote) {
-        return Quotes.number(quote) > quoters.lastNumber(quoters.find(quote.account, quote.pair));
+        return Quotes.number(quote) > lastNumber(quote.account, quote.pair);
+    }
+
+    long lastNumber(long account, int pair) {
+        return quoters.lastNumber(quoters.find(account, pair));
     }
 
     /** The quote may have come before its pair was listed. */

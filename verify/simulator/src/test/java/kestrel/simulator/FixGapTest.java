@@ -194,6 +194,34 @@ class FixGapTest extends FixScene {
     }
 
     @Test
+    void aLadderThatAnotherSessionRepeatedInTheGapIsTheirsOnceItIsClosed() {
+        ann.send(quote(1, 1, 10)).sync();
+        ann.logOut();
+        bobSells(1, 10);
+        ScriptedFirm other = firm("OTHER").logOn(1, "");
+        other.send(quote(2, 1, 10).replace("134=2", "134=1")).sync();
+        outlastLogs();
+        ann.logOn(0, "").expectOnly("148=gap", "150=F|37=1.B.10|14=1", "148=gap_closed");
+
+        bobSells(1, 10);
+
+        other.expectOnly("150=F|37=1.B.10|14=2");
+        ann.expectOnly();
+    }
+
+    @Test
+    void aGapDoesNotBringBackALadderThatTheSessionHasSeenReplaced() {
+        ann.send(buy("a", 2, 1, 5)).send(quote(1, 1, 10)).sync();
+        firm("OTHER").logOn(1, "").send(quote(2, 1, 10)).sync();
+        ann.expectOnly("35=AI|58=replaced*");
+        ann.logOut();
+        bobSells(1, 10);
+        outlastLogs();
+
+        ann.logOn(0, "").expectOnly("148=gap", "148=gap_closed");
+    }
+
+    @Test
     void aSessionWithNoOrderHearsThatItMayHaveMissedAPause() {
         ask(client -> client.operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 60_000, 60_000)))));
         ann.sync();

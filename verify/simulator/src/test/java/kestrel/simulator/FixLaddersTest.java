@@ -82,6 +82,23 @@ class FixLaddersTest extends FixScene {
         ann.expectOnly();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatALaterQuoteHasKeptAsItWas(boolean isRepeated) {
+        ann.send(quote(1, 1, 10)).sync();
+        ann.logOn(0, "|141=Y|9002=2").sync();
+        other.send(isRepeated ? quote(2, 1, 10) : onB(quote(2, 1, 10))).sync();
+        ann.send(buy("later", 2, 1, 1)).sync();
+        ann.logOut();
+        ann.logOn(0, "|141=Y");
+
+        bobSells(1, 10);
+
+        assertThat(List.of(ann, other))
+                .map(firm -> firm.sync().stream().anyMatch(each -> ScriptedFirm.has(each, "150=F|37=1.B.10")))
+                .containsExactly(!isRepeated, isRepeated);
+    }
+
     @Test
     void aLadderIsCountedAlthoughItsLevelsEndWhileTheyAreListed() {
         String entries = LongStream.range(11, 31)

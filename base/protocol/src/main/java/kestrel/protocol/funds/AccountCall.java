@@ -74,6 +74,16 @@ public sealed interface AccountCall extends Call {
         }
     }
 
+    /** Waits for no shard. Answered by {@link AccountReply.LastQuote}. */
+    record ReadLastQuote(long callId, long account, int pair) implements AccountCall {
+        static final int TYPE = 25;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(account).varint(pair);
+        }
+    }
+
     /** The account's fills in the ledger, newest first. Answered by {@link AccountReply.Fills}. */
     record ReadFills(long callId, long account, int limit, FillsMark from) implements AccountCall {
         public static final int MAX_ROWS = 1000;

@@ -37,6 +37,16 @@ public sealed interface AccountReply extends Reply {
         }
     }
 
+    /** The highest {@linkplain kestrel.protocol.Quotes#number number} of the accepted quotes and pulls on the pair, or zero. */
+    record LastQuote(long callId, long number) implements AccountReply {
+        static final int TYPE = 25;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).varint(number);
+        }
+    }
+
     /** Newest first. If there are older ones, {@code next} says where they start. */
     record Fills(long callId, List<Fill> rows, @Nullable FillsMark next) implements AccountReply {
         static final int TYPE = 18;

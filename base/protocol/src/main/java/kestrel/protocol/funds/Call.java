@@ -55,6 +55,7 @@ public sealed interface Call
             case AccountCall.ReadFate.TYPE -> AccountCall.ReadFate.read(in);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
             case AccountCall.ReadClosedOrders.TYPE -> AccountCall.ReadClosedOrders.read(in);
+            case AccountCall.ReadLastQuote.TYPE -> new AccountCall.ReadLastQuote(in.varint(), in.varint(), in.count());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.Timer.TYPE -> AccountCall.Timer.read(in);
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());

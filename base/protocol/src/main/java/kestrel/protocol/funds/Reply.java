@@ -53,6 +53,7 @@ public sealed interface Reply
                 new AccountReply.OrdersPart(
                         in.varint(), in.count(), in.count(), ReportCursor.read(in), in.list(OpenOrder::read));
             case AccountReply.ClosedOrders.TYPE -> AccountReply.ClosedOrders.read(in);
+            case AccountReply.LastQuote.TYPE -> new AccountReply.LastQuote(in.varint(), in.varint());
             case AccountReply.Fills.TYPE -> AccountReply.Fills.read(in);
             case AccountReply.FillsAllowed.TYPE -> AccountReply.FillsAllowed.read(in);
             case AccountReply.TimerState.TYPE -> AccountReply.TimerState.read(in);

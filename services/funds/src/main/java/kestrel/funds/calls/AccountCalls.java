@@ -68,6 +68,8 @@ public final class AccountCalls {
                         barriers.current().waitToRead(read.account(), read.pair()),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
+            case AccountCall.ReadLastQuote(long callId, long account, int pair) ->
+                outbox.reply(caller, new AccountReply.LastQuote(callId, state.lastQuoteNumber(account, pair)));
             case AccountCall.ReadFills _, AccountCall.ReadClosedOrders _ -> allowSearch(caller, call);
         }
     }
@@ -92,8 +94,10 @@ public final class AccountCalls {
                 && !state.isListed(read.pair())) {
             return state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
-        // A resend is free, and its answer needs this read.
-        boolean isFree = timer || (call instanceof AccountCall.ReadFate read && read.ofRepeat());
+        // A resend is free, and its answer needs this read. A FIX session asks for the last quote unbidden.
+        boolean isFree = timer
+                || call instanceof AccountCall.ReadLastQuote
+                || (call instanceof AccountCall.ReadFate read && read.ofRepeat());
         int searchedRows = switch (call) {
             case AccountCall.ReadFills read -> read.limit();
             case AccountCall.ReadClosedOrders read -> read.limit();

@@ -24,6 +24,8 @@ import picocli.CommandLine.Spec;
 /** A command that works through an operator's key. */
 abstract class OperatorCommand implements Runnable {
     private static final String NOTHING_DONE = "Nothing was done now; run it again to do it anew";
+    private static final String NOTHING_SEEN = "This run sent it again and got no answer either, so kestrel operations"
+            + " shows whether that took effect late. If not, run it again to do it anew";
     private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(2);
 
     @Mixin
@@ -101,8 +103,10 @@ abstract class OperatorCommand implements Runnable {
             run(client);
             return;
         }
-        if (earlier.isOpposedBeside(pendingFile) || waitsForStandby(client, earlier)) {
-            refuseIfUndone(client, earlier.operation());
+        if (earlier.isOpposedBeside(pendingFile)) {
+            refuseIfUndone(client, earlier.operation(), NOTHING_DONE);
+        } else if (waitsForStandby(client, earlier)) {
+            refuseIfUndone(client, earlier.operation(), NOTHING_SEEN);
         }
         Venue venue = decide(client, earlier);
         String action = earlier.operation().describe(venue.listing());
@@ -117,7 +121,7 @@ abstract class OperatorCommand implements Runnable {
         goOn(client, earlier.operation());
     }
 
-    /** The action is sent first, so it has taken effect even if the earlier run never reached funds. */
+    /** The action is sent, in case the earlier run never reached funds. With no answer, it may still be on its way. */
     private boolean waitsForStandby(BlockingClient client, PendingAction earlier) {
         ClusterFolder folder = dir.open();
         return client.venue().sites().isBound()
@@ -129,13 +133,13 @@ abstract class OperatorCommand implements Runnable {
     }
 
     /** No decision comes while the standby is away, and an operator must still be able to go back to an earlier setting. */
-    private void refuseIfUndone(BlockingClient client, Operation earlier) {
+    private void refuseIfUndone(BlockingClient client, Operation earlier, String advice) {
         Venue now = client.venue();
         if (!new Aftermath(dir.open(), client, now).holds(earlier)) {
             PendingAction.forget(pendingFile);
             throw new CommandException("an earlier run of this (" + earlier.describe(now.listing())
                     + ") got no answer, and it does not hold. "
-                    + NOTHING_DONE);
+                    + advice);
         }
     }
 

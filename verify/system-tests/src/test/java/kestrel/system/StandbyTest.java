@@ -189,7 +189,10 @@ class StandbyTest {
             killOnceAPairChanges(first, open);
             first.succeed("venue halt");
 
-            assertThat(first.run(open).err()).contains("run it again to do it anew");
+            assertThat(first.run(open).err())
+                    .contains("run it again to do it anew")
+                    .as("an action with no answer may be on its way")
+                    .doesNotContain("Nothing was done");
             assertThat(first.succeed("pair list")).isEqualTo(halted);
 
             killOnceAPairChanges(first, open);

@@ -13,32 +13,38 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.Store;
+import kestrel.protocol.Stamp;
 
 /** What a funds log had committed when its site stopped, as its members' disks and its archive show it. */
 final class AbandonedLog {
     private static final int BLOCK_BYTES = 1 << 20;
 
     /** One member's log, up to a place. */
-    private record Reach(Segments log, long end, long stamp) {}
+    private record Reach(Segments log, Cursor end, long stamp) {}
 
     private final Segments archived;
     private final Reach committed;
 
-    /** @param members their data folders */
-    AbandonedLog(List<Folder> members, Folder archive, String service) {
+    /**
+     * @param members their data folders
+     * @param cutMicros the time of the last entry that the standby took over
+     */
+    AbandonedLog(List<Folder> members, Folder archive, String service, long cutMicros) {
         archived = new Segments(archive.in(service));
         List<Segments> logs = members.stream()
                 .map(data -> new Segments(data.in(Store.logPath(service))))
-                .filter(log -> !log.starts().isEmpty())
+                .filter(log -> !isBehind(common(log, log), cutMicros))
                 .toList();
         if (logs.isEmpty()) {
-            throw new CommandException("the old folder has no funds member's log; copy their data folders into it");
+            throw new CommandException(
+                    "the old folder has no funds member's log that reaches as far as the standby's and the archive;"
+                            + " copy their data folders into it, as they were when the site stopped");
         }
         // An entry that one disk has may also be on a disk that is missing.
         boolean hasAll = logs.size() == members.size();
         if (!hasAll) {
             Progress.say("the old folder has " + logs.size() + " of the " + members.size()
-                    + " funds members' logs, so the last rows" + " may never have been acknowledged"
+                    + " funds members' logs up to date, so the last rows may never have been acknowledged"
                     + (logs.size() == 1 ? ", and later ones may be missing" : ""));
         }
         List<Reach> reaches = new ArrayList<>();
@@ -52,13 +58,18 @@ final class AbandonedLog {
     void read(Cursor from, Consumer<Entry> entries) {
         // The archive is whole, but may end sooner, so it serves only what the member has trimmed or cannot read.
         Reader reader = new Reader(List.of(committed.log, archived), from);
-        while (reader.at.position() < committed.end) {
+        while (reader.at.position() < committed.end.position()) {
             if (!reader.next()) {
                 throw new CommandException("neither the old site's funds log nor its archive can be read at position "
                         + reader.at.position() + "; copy its archive into the old folder");
             }
             entries.accept(reader.entry);
         }
+    }
+
+    /** Such a log may be an older copy, or the one that init wrote, and then shows nothing of what its member had. */
+    private boolean isBehind(Reach own, long cutMicros) {
+        return Stamp.micros(own.stamp) < cutMicros || new Reader(List.of(archived), own.end).next();
     }
 
     private static Reach common(Segments one, Segments other) {
@@ -72,13 +83,13 @@ final class AbandonedLog {
             Reader second = new Reader(List.of(other), from);
             Reach reach = null;
             while (first.next() && second.next() && first.at.equals(second.at)) {
-                reach = new Reach(one, first.at.position(), first.entry.stamp());
+                reach = new Reach(one, first.at, first.entry.stamp());
             }
             if (reach != null) {
                 return reach;
             }
         }
-        return new Reach(one, 0, 0);
+        return new Reach(one, Cursor.START, 0);
     }
 
     private static final class Reader {

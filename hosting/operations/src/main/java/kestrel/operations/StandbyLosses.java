@@ -101,7 +101,7 @@ public final class StandbyLosses {
 
     private Losses list(Listing atCut) {
         AbandonedLog log = new AbandonedLog(
-                old.spec().members(0).stream().map(this::data).toList(), archive, ServiceNames.funds(0));
+                old.spec().members(0).stream().map(this::data).toList(), archive, ServiceNames.funds(0), cutMicros);
         LaterListings later = new LaterListings(atCut);
         List<Restored<DerivedMachine>> takenOver = statesBeforeCut();
         read(log, takenOver, (entry, lane, slice) -> {

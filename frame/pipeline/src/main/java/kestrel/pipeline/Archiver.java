@@ -119,6 +119,14 @@ final class Archiver {
         return forGood && origin != null ? new Inventory(0, List.of(new Landmark(origin, 0))) : landmarks.lastKnown();
     }
 
+    /** For a copy that takes the place of lost ones, with none left to tell it what the archive should hold. */
+    void answerFor(Inventory lost) {
+        ArchivePolicy policy = policy();
+        if (policy != null) {
+            host.tryArchive(() -> landmarks.adopt(policy, lost), _ -> scrubber.suspect());
+        }
+    }
+
     boolean hasConsidered(String retiredTwin) {
         return scrubber.hasConsidered(retiredTwin);
     }

@@ -28,6 +28,10 @@ public final class Rebuilds {
         mesh.on(MessageType.OFFER_SNAPSHOT, (from, message) -> {
             Source twin = sources.apply(message.text());
             if (twin != null && !twin.deadEnd().isEmpty()) {
+                Archiver archiver = twin.store().archiver;
+                if (archiver != null && message.hasRemaining()) {
+                    archiver.answerFor(Inventory.read(message));
+                }
                 twin.store().takeOffered(from);
             }
         });

@@ -9,13 +9,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.ClusterFile;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
 import kestrel.history.Checkpoints;
 import kestrel.log.Folder;
+import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
+import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the snapshot from which to rebuild a lane, among the archive's backups and checkpoints, and a backup that is named. */
 final class OldSnapshots {
+    /** The most log that a rebuild replays only so that the record of orders gets no gap. */
+    private static final long DETOUR_BYTES = 1L << 30;
+
     /** @param folder null for the lane's very start */
     record Found(@Nullable Folder folder, String path, SnapshotHeader header) {}
 
@@ -36,6 +43,8 @@ final class OldSnapshots {
     private final Wiring wiring;
     private final Folder archive;
     private final List<Folder> backups = new ArrayList<>();
+    /** Of the backups that this site has taken in this history. Another's record may never have come here. */
+    private final List<Manifest> own = new ArrayList<>();
 
     OldSnapshots(Site site, Survey survey, @Nullable Path named) {
         this.site = site;
@@ -43,11 +52,40 @@ final class OldSnapshots {
         wiring = survey.wiring();
         archive = new Folder(
                 new ArchivePlace(site.folder).open(), "", wiring.spec().id());
-        new BackupShelf(archive.disk()).finished().forEach(item -> backups.add(archive.in(item.path())));
+        for (BackupShelf.Item item : new BackupShelf(archive.disk()).finished()) {
+            backups.add(archive.in(item.path()));
+            own.add(item.manifest());
+        }
         if (named != null) {
             backups.add(new Folder(FolderDisk.readOnly(named), "", archive.clusterId()));
-            var _ = Manifest.read(named, backups.getLast());
+            Manifest manifest = Manifest.read(named, backups.getLast());
+            if (isOwn(named)) {
+                own.add(manifest);
+            }
         }
+    }
+
+    private boolean isOwn(Path backup) {
+        try {
+            ClusterFile saved = FolderEdits.saved(backup).file();
+            return saved.history() == site.folder.file().history()
+                    && saved.site() == site.folder.file().site();
+        } catch (CommandException _) {
+            // Its snapshots are of use without its settings.
+            return false;
+        }
+    }
+
+    /** What the lane's twins answered for in their archives, at the last backup that they had a part in. */
+    @Nullable
+    Inventory inventory(int lane) {
+        String service = wiring.service(lane);
+        return own.stream()
+                .filter(backup -> backup.parts().stream()
+                        .anyMatch(part -> part.service().equals(service) && part.hasSnapshot()))
+                .max(Comparator.comparingLong(Manifest::stamp))
+                .map(backup -> backup.inventories().get(service))
+                .orElse(null);
     }
 
     /**
@@ -67,14 +105,36 @@ final class OldSnapshots {
                         && found.header.output().position() <= neededFrom(lane, List::getFirst));
         Stream<Found> enough =
                 all.stream().filter(found -> found.header.output().position() <= neededFrom(lane, List::getLast));
-        return Stream.concat(ample, enough)
-                .filter(found -> isFollowed(lane, found.header) && isIntact(found))
+        Found latest = Stream.concat(ample, enough)
+                .filter(found -> isUsable(lane, found))
                 .findFirst()
                 .orElseThrow(() ->
                         new CommandException("nothing was changed: the archived funds log goes on from no snapshot of "
                                 + wiring.service(lane)
                                 + " that this host's archive has, and that is early enough for its consumers."
                                 + " Name a backup with --from, or restore the venue"));
+        return joiningRecord(lane, latest, all);
+    }
+
+    /** A shard's archive trails its log, so a recent snapshot may lie past its end. What is between would never be archived. */
+    private Found joiningRecord(int lane, Found latest, List<Found> all) {
+        long recordEnd = wiring.spec().tuning().recordMicros() == 0
+                ? 0
+                : new Segments(archive.in(wiring.service(lane))).fileEnd(Long.MAX_VALUE);
+        if (recordEnd == 0 || latest.header.output().position() <= recordEnd) {
+            return latest;
+        }
+        return all.stream()
+                .filter(found -> found.folder != null
+                        && found.header.output().position() <= recordEnd
+                        && Backup.age(latest.header) - Backup.age(found.header) <= DETOUR_BYTES
+                        && isUsable(lane, found))
+                .findFirst()
+                .orElse(latest);
+    }
+
+    private boolean isUsable(int lane, Found found) {
+        return isFollowed(lane, found.header) && isIntact(found);
     }
 
     /** The latest first. */

@@ -118,7 +118,7 @@ public final class ShardRebuild {
             seeds.forEach((lane, seed) -> twins(survey, lane).stream()
                     .filter(twin -> !twin.status().live() && !has(twin, seed))
                     .forEach(twin -> lacking.add(site.remote.inspect(inspector -> {
-                        inspector.offer(twin.process(), wiring.service(lane), seed);
+                        inspector.offer(twin.process(), wiring.service(lane), seed, old.inventory(lane));
                         return twin.process() + " has yet to";
                     }))));
             return lacking.stream().findFirst();

@@ -14,6 +14,7 @@ import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Folder;
+import kestrel.pipeline.health.Wholeness;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,6 +116,49 @@ class LostShardTest {
                     checkpoints.numbered(checkpoints.numbers(".snapshot").getLast(), ".snapshot");
             Files.writeString(cluster.folder.archiveDir().resolve(latest), "bad");
             assertThat(cluster.run("audit").out()).contains("violation: the archive's " + latest);
+        }
+    }
+
+    @Test
+    void aRebuildGoesBackToWhereTheRecordEndsAndMissesOneThatIsLost(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(
+                dir,
+                "--set=segment_bytes=4096",
+                "--set=funds_segment_bytes=4096",
+                "--set=resume_grace_ms=0",
+                "--set=snapshot_interval_ms=300",
+                "--set=backup_interval_ms=0")) {
+            cluster.upAndFund();
+            awaitCheckpoints(cluster);
+            while (Stream.of("shard-0", "shard-1")
+                    .anyMatch(shard -> TWINS.stream()
+                            .anyMatch(twin -> cluster.logOf(twin, shard).start() < 3 * 4096))) {
+                cluster.trade(500);
+            }
+            tradeUntilTrimmed(cluster);
+            cluster.succeed("backup");
+            loseTwins(cluster);
+            Path archive = cluster.folder.archiveDir();
+            ClusterFolder.deleteTree(archive.resolve("shard-0"));
+            // As if this archive had trailed the backup.
+            Folder trailing = new Folder(FolderDisk.readOnly(archive), "shard-1", 0);
+            for (long start : trailing.numbers(".segment")) {
+                if (start > 0) {
+                    Files.delete(archive.resolve(trailing.numbered(start, ".segment")));
+                }
+            }
+            cluster.handle.processes().start(TWINS);
+
+            cluster.succeed("shard rebuild");
+
+            TestCluster.await(() -> TWINS.stream()
+                    .allMatch(twin -> cluster.logOf(twin, "shard-0").whole()
+                            && cluster.logOf(twin, "shard-1").whole()));
+            assertThat(cluster.run("audit").out())
+                    .contains("not checked: the archive of shard-0")
+                    .doesNotContain("shard-1", "violation");
+            TestCluster.await(() -> TWINS.stream()
+                    .allMatch(twin -> cluster.logOf(twin, "shard-0").wholeness() == Wholeness.ARCHIVE_LOSS));
         }
     }
 

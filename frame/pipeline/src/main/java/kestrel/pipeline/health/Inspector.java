@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Snapshots;
+import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.SnapshotFetch;
 import kestrel.pipeline.mesh.Leaders;
@@ -82,13 +83,14 @@ public final class Inspector implements Agent {
         }
     }
 
-    /** Offers a twin at a dead end the newest of these snapshots. See {@link Rebuilds}. */
-    public void offer(String process, String service, Snapshots files) {
+    /** Offers a twin at a dead end the newest of these snapshots, and what its lost twins answered for. See {@link Rebuilds}. */
+    public void offer(String process, String service, Snapshots files, @Nullable Inventory owed) {
         if (offered.isEmpty()) {
             Rebuilds.serveSnapshots(mesh, offered::get);
         }
         offered.put(service, files);
-        tell(process, MessageType.OFFER_SNAPSHOT, new Encoder().text(service));
+        Encoder offer = new Encoder().text(service);
+        tell(process, MessageType.OFFER_SNAPSHOT, owed == null ? offer : owed.write(offer));
     }
 
     /** Takes the processes of a cluster file that has been read again, if it has a new funds partition. */

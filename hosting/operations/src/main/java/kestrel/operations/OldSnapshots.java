@@ -81,8 +81,8 @@ final class OldSnapshots {
     Inventory inventory(int lane) {
         String service = wiring.service(lane);
         return own.stream()
-                .filter(backup -> backup.parts().stream()
-                        .anyMatch(part -> part.service().equals(service) && part.hasSnapshot()))
+                .filter(backup ->
+                        backup.parts().stream().anyMatch(part -> part.service().equals(service) && part.hasSnapshot()))
                 .max(Comparator.comparingLong(Manifest::stamp))
                 .map(backup -> backup.inventories().get(service))
                 .orElse(null);

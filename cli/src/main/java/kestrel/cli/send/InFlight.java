@@ -133,6 +133,14 @@ final class InFlight {
         }
     }
 
+    /** The next protect must end the trip before a quote can stand, so it is no mere repeat. */
+    void onTripped(long account, int pair, boolean byValue) {
+        Limit limit = limits.get(new Guard(account, protection(pair, byValue)));
+        if (limit != null) {
+            limit.isInForce = false;
+        }
+    }
+
     private Limit limitOf(Entry protect) {
         return Objects.requireNonNull(limits.get(guardOf(protect.request)));
     }

@@ -29,6 +29,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
@@ -244,6 +245,9 @@ final class Sender implements Agent {
             eventMicros = clock.micros(eventNanos);
         }
         filter.onReport(report);
+        if (report.event == Event.PULLED) {
+            inFlight.onTripped(report.account, report.pair, report.removal == Removal.VALUE_LIMIT);
+        }
         if (!report.own) {
             return;
         }

@@ -91,6 +91,21 @@ class InFlightTest {
         assertThat(inFlight.awaitedProtect(quote(6, 0))).isSameAs(inFlight.get(3));
     }
 
+    @Test
+    void itDoesOnceThatLimitHasTripped() {
+        inFlight.add(protect(1, 0), 0);
+        inFlight.add(byValue(2, 0), 0);
+        inFlight.onAccepted(inFlight.get(0));
+        inFlight.onAccepted(inFlight.get(1));
+        inFlight.onTripped(1, 1, true);
+        inFlight.add(protect(3, 0), 0);
+        inFlight.add(byValue(4, 0), 0);
+        assertThat(inFlight.awaitedProtect(quote(5, 0))).isSameAs(inFlight.get(3));
+
+        inFlight.onTripped(1, 0, false);
+        assertThat(inFlight.awaitedProtect(quote(5, 0))).isSameAs(inFlight.get(2));
+    }
+
     private static Request protect(long id, int pair) {
         return new Request().protect(1, id, pair, 5, 1000);
     }

@@ -11,3 +11,4 @@
 **Tests.** `QuoteTest.aRunOfProtectedQuotesDoesNotTakeARoundTripEach` and `aProtectedQuoteDoesNotWaitForAnotherShard`.
 
 **Cost.** A maker that sends such quotes faster than a round trip has them placed about 20 ms late. If a trip then races one, its levels end as `short_lock`, until the next quote.
+`QuoteTest.aLateQuoteThatATripLeavesShortIsMadeGoodByTheNext` stages that. The two ways to avoid it, a full lock and an unbounded wait, are the bugs that this fix and the one before it ended.

@@ -364,6 +364,29 @@ class QuoteTest extends Story {
     }
 
     @Test
+    void aLateQuoteThatATripLeavesShortIsMadeGoodByTheNext() {
+        answers(protect(1), bid(2, 10, 20));
+        client.send(buy(3, BTC_USD, 1, 1));
+        client.send(protect(4));
+        client.send(bid(5, 10, 20));
+        client.send(protect(7));
+        long late = client.send(bid(8, 10, 20));
+        venue.turn(0);
+        venue.advanceMillis(25);
+        venue.match(0);
+        client.send(sell(6, BTC_USD, 10, 3));
+        venue.turn(0);
+        venue.feedResults(0, 0, Integer.MAX_VALUE);
+        venue.turn(0);
+        answers(cancel(9, BTC_USD, 3));
+
+        assertThat(client.answer(late)).isEqualTo("locked 0");
+        assertThat(openIds()).isEmpty();
+        assertThat(answers(bid(10, 10, 20))).containsExactly("locked 200");
+        assertThat(openIds()).containsExactly(10L);
+    }
+
+    @Test
     void aProtectedQuoteDoesNotWaitForAnotherShard() {
         Ladder levels = Ladder.builder().bid(10, 20).build();
         answers(new Request().quote(ANN, 1, ETH_USD, levels), buy(2, BTC_USD, 1, 1));

@@ -400,7 +400,10 @@ final class Publisher implements Agent {
                 }
                 return ready;
             });
-            shard.news.removeIf(event -> publish(event, mirror));
+            if (shard.news.removeIf(event -> publish(event, mirror)) && statesDueNanos == IDLE) {
+                // News that has waited for the shard can be older than a state that was told without the lane.
+                statesDueNanos = nowNanos;
+            }
             if (freshNanos >= shard.joinedNanos) {
                 startFeeds(shard.joining, mirror, reversals, nowNanos);
             }

@@ -219,6 +219,34 @@ class MarketDataTest {
     }
 
     @Test
+    @Tag(LANE_APART)
+    void newsThatWaitedForAShardIsNotTheLastWordOnceItIsOutOfDate() throws Exception {
+        MarketData data = gateways.getFirst();
+        recentTrades(data);
+        Semaphore woken = new Semaphore(0);
+        Feed feed = data.subscribe(0, woken::release);
+        assertThat(next(feed, woken)).isInstanceOf(Depth.class);
+        List<String> ofShard = client.venue().placement().twins().getFirst();
+        List<String> ofLane = client.venue().placement().twins().get(LISTING.transferLane());
+        ofShard.forEach(twin -> Objects.requireNonNull(nodes.remove(twin)).close());
+        awaitRefusedDepth(data);
+        client.operate(new SetPairState(0, PairState.POST_ONLY));
+        awaitRefusedDepth(data);
+        ofLane.stream().map(nodes::remove).filter(Objects::nonNull).forEach(LoopThread::close);
+        client.operate(new SetPairState(0, PairState.HALTED));
+        while (lastState(feed, PairState.OPEN) != PairState.HALTED) {
+            woken.acquire();
+        }
+
+        ofShard.stream().filter(twin -> !ofLane.contains(twin)).forEach(this::start);
+        // The second answer comes after the turn that told the news.
+        awaitDepth(data);
+        awaitDepth(data);
+
+        assertThat(lastState(feed, PairState.HALTED)).isEqualTo(PairState.HALTED);
+    }
+
+    @Test
     void recentTradesAndTheBooksTimeOutlastARestartOfBothTwins() throws Exception {
         trade(2_000);
         client.drain();
@@ -305,11 +333,34 @@ class MarketDataTest {
         return item;
     }
 
+    private static PairState lastState(Feed feed, PairState before) {
+        PairState last = before;
+        for (Item item = feed.poll(); item != null; item = feed.poll()) {
+            last = switch (item) {
+                case Depth depth -> depth.state();
+                case AuctionNews news -> news.state();
+                case PairNews news -> news.notice().pair().state();
+                default -> last;
+            };
+        }
+        return last;
+    }
+
     /** That takes seconds, in which the lane's news comes. */
     private static void awaitRefusedDepth(MarketData data) throws Exception {
-        while (data.depth(0, 1).handle((_, failure) -> failure == null).get()) {
+        while (givesDepth(data)) {
             Thread.sleep(10);
         }
+    }
+
+    private static void awaitDepth(MarketData data) throws Exception {
+        while (!givesDepth(data)) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static boolean givesDepth(MarketData data) throws Exception {
+        return data.depth(0, 1).handle((_, failure) -> failure == null).get();
     }
 
     /** On a busy host the twins may take longer to answer than one question waits. */

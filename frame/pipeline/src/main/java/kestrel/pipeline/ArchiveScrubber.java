@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +18,7 @@ import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.ArchiveReader.Gap;
 import kestrel.pipeline.ArchiveReader.Start;
 import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import org.jspecify.annotations.Nullable;
@@ -110,10 +112,10 @@ final class ArchiveScrubber {
         return gapNoted || lacksStart(policies.get());
     }
 
-    long lostBytes() {
+    List<Hole> lost() {
         return losses.values().stream()
-                .mapToLong(loss -> loss.lost().next().position() - loss.first().position())
-                .sum();
+                .map(loss -> new Hole(loss.first().position(), loss.lost().next().position()))
+                .toList();
     }
 
     private boolean lacksStart(@Nullable ArchivePolicy policy) {

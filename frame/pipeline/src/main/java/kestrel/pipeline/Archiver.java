@@ -9,6 +9,7 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Mark;
 import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Wholeness;
@@ -161,8 +162,8 @@ final class Archiver {
         return scrubber.hasGap() ? Wholeness.ARCHIVE_LOSS : Wholeness.WHOLE;
     }
 
-    long lostBytes() {
-        return scrubber.lostBytes();
+    List<Hole> lost() {
+        return scrubber.lost();
     }
 
     private boolean needsNothing(ArchivePolicy policy) {

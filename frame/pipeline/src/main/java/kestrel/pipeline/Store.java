@@ -431,7 +431,7 @@ public final class Store<M extends StateMachine> {
                 service,
                 source.isLive(),
                 wholeness(),
-                archiver == null ? 0 : archiver.lostBytes(),
+                archiver == null ? List.of() : archiver.lost(),
                 log == null ? 0 : log.start(),
                 log == null ? 0 : source.visible(),
                 settled(),

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -22,7 +23,7 @@ import kestrel.replication.site.SiteSpec;
  * @param origin its first secret, by which its folder is known
  * @param members its funds members
  * @param twins the standby's own placement, which must not change with its addresses. Empty in an earlier release's file
- * @param ledgerGapBytes as in {@link SiteSpec.Standby}
+ * @param ledgerGaps as in {@link SiteSpec.Standby}
  */
 record FollowedFile(
         long pairing,
@@ -31,12 +32,12 @@ record FollowedFile(
         String origin,
         List<ProcessSpec> members,
         List<List<String>> twins,
-        long ledgerGapBytes) {
+        List<Hole> ledgerGaps) {
     static final String CREDENTIAL = "followed";
     /** A copy of the followed site's {@link SecretFile}, once that has changed its secret. */
     static final String LATER_SECRET = "followed-secret";
 
-    private static final String LEDGER_GAP = "ledger_gap_bytes";
+    private static final String LEDGER_GAP = "ledger_gap";
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
@@ -52,12 +53,12 @@ record FollowedFile(
                                     .map(FollowedFile::readTwins)
                                     .toList()
                             : List.of(),
-                    toml.has(LEDGER_GAP) ? toml.number(LEDGER_GAP) : 0);
+                    toml.has(LEDGER_GAP) ? toml.tables(LEDGER_GAP).stream().map(FollowedFile::readGap).toList() : List.of());
         });
     }
 
-    FollowedFile withLedgerGap(long bytes) {
-        return new FollowedFile(pairing, witness, secret, origin, members, twins, bytes);
+    FollowedFile withLedgerGaps(List<Hole> gaps) {
+        return new FollowedFile(pairing, witness, secret, origin, members, twins, gaps);
     }
 
     /** Those of the followed site. */
@@ -88,7 +89,7 @@ record FollowedFile(
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
                         file.twins.isEmpty() ? StandbyFolder.twins(folder) : file.twins,
-                        file.ledgerGapBytes,
+                        file.ledgerGaps,
                         () -> witnesses.apply(file.witness)));
     }
 
@@ -101,9 +102,6 @@ record FollowedFile(
                 secret = "%s"
                 origin = "%s"
                 """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
-        if (ledgerGapBytes > 0) {
-            toml.append(LEDGER_GAP + " = " + ledgerGapBytes + "\n");
-        }
         for (ProcessSpec member : members) {
             toml.append("""
 
@@ -121,7 +119,20 @@ record FollowedFile(
                     second = "%s"
                     """.formatted(holders.getFirst(), holders.getLast()));
         }
+        for (Hole gap : ledgerGaps) {
+            toml.append("""
+
+                    [[%s]]
+                    start = %s
+                    end = %s
+                    """.formatted(LEDGER_GAP, gap.start(), gap.end()));
+        }
         DurableFiles.replace(standby.credentialFile(CREDENTIAL), toml.toString(), DurableFiles.PRIVATE);
+    }
+
+    private static Hole readGap(TomlFile toml) {
+        toml.only("start", "end");
+        return new Hole(toml.number("start"), toml.number("end"));
     }
 
     private static List<String> readTwins(TomlFile toml) {

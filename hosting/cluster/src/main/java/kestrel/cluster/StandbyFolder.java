@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
@@ -71,9 +72,9 @@ public final class StandbyFolder {
     }
 
     /** For the {@code fill} of {@link #write}. The standby could not otherwise tell the live site's loss from one of its own. */
-    public static void noteLedgerGap(ClusterFolder standby, long bytes) {
+    public static void noteLedgerGaps(ClusterFolder standby, List<Hole> gaps) {
         try {
-            FollowedFile.read(standby).withLedgerGap(bytes).write(standby);
+            FollowedFile.read(standby).withLedgerGaps(gaps).write(standby);
         } catch (IOException e) {
             throw CommandException.cannot("write to", standby.path(), e);
         }
@@ -109,7 +110,7 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby), 0)
+                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby), List.of())
                         .write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);

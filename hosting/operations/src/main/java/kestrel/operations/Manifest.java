@@ -3,6 +3,7 @@ package kestrel.operations;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -62,6 +64,18 @@ public record Manifest(
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
         return fundsParts().stream().map(Part::end).toList();
+    }
+
+    /** Of a backup that stands alone. */
+    List<Hole> ledgerGaps() {
+        List<Hole> gaps = new ArrayList<>();
+        long reached = 0;
+        for (LedgerFile file : earlierLedger) {
+            gaps.add(new Hole(reached, file.start()));
+            reached = file.end();
+        }
+        gaps.add(new Hole(reached, parts.getLast().start().position()));
+        return gaps.stream().filter(gap -> gap.start() < gap.end()).toList();
     }
 
     NoteBackup note() {

@@ -23,10 +23,7 @@ final class StandbySeed {
     static void fill(Site live, ClusterFolder standby) {
         Path copy = standby.path().resolve("seed");
         Manifest manifest = Backup.copy(live, copy, null, null);
-        long keptBytes = manifest.earlierLedger().stream()
-                .mapToLong(file -> file.end() - file.start())
-                .sum();
-        StandbyFolder.noteLedgerGap(standby, manifest.parts().getLast().start().position() - keptBytes);
+        StandbyFolder.noteLedgerGaps(standby, manifest.ledgerGaps());
         ClusterSpec spec = standby.spec();
         for (ProcessSpec member : standby.members(Role.FUNDS)) {
             LogFiles.copyService(

@@ -104,7 +104,7 @@ public final class TwoSites {
                         _ -> mount,
                         History.UNKNOWN,
                         new SiteSpec.Standby(
-                                1, PAIRING, live, blueprint.venue().placement().twins(), 0, () -> mount)));
+                                1, PAIRING, live, blueprint.venue().placement().twins(), List.of(), () -> mount)));
         storm = new SiteStorm(world, first, standby, lease);
         loyal = new SiteClient(world, market, first.gateways(), 0);
         roaming = new SiteClient(world, market, bothSites(), 1);

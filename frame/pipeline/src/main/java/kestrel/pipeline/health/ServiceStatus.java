@@ -9,7 +9,7 @@ import kestrel.protocol.Encoder;
 /**
  * One copy of one service, for operators and tools. Positions are in its own log.
  *
- * @param lostBytes how much of the log its archive lacks, that no other copy was found to have
+ * @param lost what its archive lacks of the log, that no other copy was found to have
  * @param settled the end of what is final and durable
  * @param loadedAt where the snapshot that it started from ended, or zero
  * @param regeneratedBytes log that it produced again after starting, and found identical
@@ -22,7 +22,7 @@ public record ServiceStatus(
         String service,
         boolean live,
         Wholeness wholeness,
-        long lostBytes,
+        List<Hole> lost,
         long start,
         long end,
         long settled,
@@ -45,7 +45,7 @@ public record ServiceStatus(
                 service,
                 false,
                 Wholeness.LOG_HOLE,
-                0,
+                List.of(),
                 0,
                 0,
                 0,
@@ -64,7 +64,7 @@ public record ServiceStatus(
         out.text(service)
                 .flag(live)
                 .code(wholeness)
-                .varint(lostBytes)
+                .list(lost, Hole::write)
                 .varint(start)
                 .varint(end)
                 .varint(settled)
@@ -81,7 +81,7 @@ public record ServiceStatus(
                 in.text(),
                 in.flag(),
                 in.code(Wholeness.values()),
-                in.varint(),
+                in.list(Hole::read),
                 in.varint(),
                 in.varint(),
                 in.varint(),

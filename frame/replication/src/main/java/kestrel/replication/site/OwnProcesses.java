@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.Mesh;
@@ -25,7 +26,7 @@ final class OwnProcesses {
     private static final int MOST_MISSED = 5;
 
     private final Mesh mesh;
-    private final long ledgerGapBytes;
+    private final List<Hole> ledgerGaps;
     /** Only those that answered when they were last asked. */
     private final Map<String, ProcessStatus> statuses = new HashMap<>();
 
@@ -34,8 +35,8 @@ final class OwnProcesses {
 
     private long askAt;
 
-    OwnProcesses(Mesh mesh, long ledgerGapBytes) {
-        this.ledgerGapBytes = ledgerGapBytes;
+    OwnProcesses(Mesh mesh, List<Hole> ledgerGaps) {
+        this.ledgerGaps = ledgerGaps;
         this.mesh = mesh;
     }
 
@@ -63,7 +64,7 @@ final class OwnProcesses {
         List<ServiceStatus> ledgers = statuses.values().stream()
                 .flatMap(status -> status.service(ServiceNames.SETTLEMENT).stream())
                 .toList();
-        if (!ledgers.isEmpty() && ledgers.stream().allMatch(this::hasHoleOfItsOwn)) {
+        if (!ledgers.isEmpty() && ledgers.stream().allMatch(ledger -> hasHoleOfItsOwn(ledger, ledgerGaps))) {
             return "it has no whole copy of the ledger; see kestrel status there";
         }
         boolean hasGateway = mesh.spec().processes().stream()
@@ -71,9 +72,10 @@ final class OwnProcesses {
         return hasGateway ? "" : SiteStatus.NO_GATEWAY;
     }
 
-    private boolean hasHoleOfItsOwn(ServiceStatus ledger) {
-        return ledger.wholeness().isHole()
-                && !(ledger.wholeness().isWhole() && ledger.lostBytes() > 0 && ledger.lostBytes() <= ledgerGapBytes);
+    static boolean hasHoleOfItsOwn(ServiceStatus ledger, List<Hole> gaps) {
+        boolean areInherited = !ledger.lost().isEmpty()
+                && ledger.lost().stream().allMatch(hole -> gaps.stream().anyMatch(gap -> gap.covers(hole)));
+        return ledger.wholeness().isHole() && !(ledger.whole() && areInherited);
     }
 
     void step(Census census, long nowNanos) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
@@ -44,14 +45,14 @@ public record SiteSpec(
      * @param number what {@link Sites#live} will be once this site is promoted
      * @param followed the other site's processes and secret
      * @param twins this site's own placement
-     * @param ledgerGapBytes how much of the ledger the other site had lost for good when this one was made
+     * @param ledgerGaps what the other site had lost of the ledger for good when this one was made
      */
     public record Standby(
             int number,
             long pairing,
             ClusterSpec followed,
             List<List<String>> twins,
-            long ledgerGapBytes,
+            List<Hole> ledgerGaps,
             Supplier<Disk> witness) {
         /** The logged placement names the other site's machines, and its archive's backups. */
         Venue place(Venue logged) {

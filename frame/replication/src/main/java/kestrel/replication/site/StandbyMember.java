@@ -89,7 +89,7 @@ public final class StandbyMember {
         witness =
                 new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
-        processes = new OwnProcesses(group.host.mesh(), spec.ledgerGapBytes());
+        processes = new OwnProcesses(group.host.mesh(), spec.ledgerGaps());
     }
 
     /** One turn. Returns true, once, when the site has been promoted and the member must join its consensus. */

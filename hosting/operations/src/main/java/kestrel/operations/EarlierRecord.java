@@ -144,6 +144,17 @@ final class EarlierRecord {
         }
     }
 
+    /**
+     * For a standby, which is given only one host's archive. A log that ends there before the backup was left behind by a copy that has
+     * moved. What it lacks is not lost, so the standby answers for it no more than if the host had none.
+     */
+    void excuseStaleLogs() {
+        InheritedFiles old = inherited();
+        handed.keySet()
+                .removeIf(service -> old.folders(service).stream()
+                        .allMatch(log -> new Segments(log).fileEnd(Long.MAX_VALUE) < old.limit(service)));
+    }
+
     /** Fails if none of the archives is one that the ledger was kept in. */
     void requireLedger() {
         if (manifest.isInArchive()

@@ -51,6 +51,7 @@ final class StandbySeed {
                 live.folder.file(),
                 new InheritanceFile(live.folder).overEach(ArchivePlace.notedIn(FolderEdits.saved(copy))));
         var _ = record.handTo(standby, Long.MAX_VALUE);
+        record.excuseStaleLogs();
         record.handInventoryTo(standby);
         ClusterFolder.deleteTree(copy);
         DurableFiles.syncTree(standby.path());

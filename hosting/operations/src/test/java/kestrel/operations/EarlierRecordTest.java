@@ -27,6 +27,9 @@ import kestrel.log.Segments;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
+import kestrel.pipeline.Inventory;
+import kestrel.pipeline.Landmark;
+import kestrel.pipeline.Store;
 import kestrel.platform.Disk;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;
@@ -57,6 +60,7 @@ class EarlierRecordTest {
     Path files = Path.of("");
 
     private Cursor start = Cursor.START;
+    private Map<String, Inventory> inventories = Map.of();
     private long firstStamp = Stamp.at(System.currentTimeMillis() * 1000);
 
     @BeforeEach
@@ -76,6 +80,26 @@ class EarlierRecordTest {
         Disk archive = record.handTo(heir(), Long.MAX_VALUE);
         assertThat(readable(archive, LEDGER)).isEqualTo(start);
         assertThat(readable(archive, SHARD).position() > 0).isEqualTo(name.equals("history-7"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbyAnswersForALogWithAHoleButNotForOneThatWasLeftBehind(boolean isStale) throws IOException {
+        write("a", LEDGER, 120, TAG);
+        write("a", SHARD, isStale ? 70 : 120, TAG);
+        if (!isStale) {
+            Files.delete(file("a", SHARD, 1));
+        }
+        inventories = Map.of(SHARD, new Inventory(0, List.of(new Landmark(Cursor.START, Stamp.micros(firstStamp)))));
+        Path data = heir().dataDir("matching-0");
+        Files.createDirectories(data.resolve(Store.logPath(SHARD)));
+        EarlierRecord record = record("a");
+        record.handTo(heir(), Long.MAX_VALUE);
+
+        record.excuseStaleLogs();
+        record.handInventoryTo(heir());
+
+        assertThat(Files.exists(data.resolve(Store.marksPath(SHARD)))).isNotEqualTo(isStale);
     }
 
     @Test
@@ -328,7 +352,7 @@ class EarlierRecordTest {
         List<Manifest.Part> parts = Stream.of(SHARD, ServiceNames.SETTLEMENT)
                 .map(service -> new Manifest.Part(service, true, start, start))
                 .toList();
-        return new EarlierRecord(new Manifest(Stamp.at(100), Stamp.at(100), parts, true), saved.file(), archives);
+        return new EarlierRecord(new Manifest(Stamp.at(100), Stamp.at(100), parts, true, List.of(), inventories), saved.file(), archives);
     }
 
     private ClusterFolder heir() {

@@ -10,4 +10,4 @@
 
 **Test.** `RevocationTest.theAuditAlsoNamesAnOrderThatWasAcceptedJustAfterAFreezeOrAHalt`.
 
-**Left.** The 2 s still hold before the replayed stretch, and for a change of fees. Calling all such trades doubtful would fail the audit of every sound venue with two partitions.
+**Left.** The 2 s still hold before the replayed stretch. Calling all such trades doubtful would fail the audit of every sound venue with two partitions.

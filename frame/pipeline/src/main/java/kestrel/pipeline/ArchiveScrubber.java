@@ -114,7 +114,8 @@ final class ArchiveScrubber {
 
     List<Hole> lost() {
         return losses.values().stream()
-                .map(loss -> new Hole(loss.first().position(), loss.lost().next().position()))
+                .map(loss ->
+                        new Hole(loss.first().position(), loss.lost().next().position()))
                 .toList();
     }
 

@@ -188,9 +188,16 @@ final class LedgerCheck {
         if (breaches.isEmpty()
                 && (earliest < stamp || !knew)
                 && !breaches(listed, trade, stamp, true).isEmpty()
-                && (OperationCheck.knowsAtOnce(stamp) || !operations.isStillHearing(stamp))) {
+                && !mayNotHaveHeard(stamp, listed, trade)) {
             findings.doubt(stamp, () -> name(listed, trade));
         }
+    }
+
+    /** That excuses no fee, since a shard charges by its own terms, whichever partition accepted the order. */
+    private boolean mayNotHaveHeard(long stamp, Listed listed, LedgerTrade trade) {
+        return !OperationCheck.knowsAtOnce(stamp)
+                && operations.isStillHearing(stamp)
+                && breaches(listed, trade, stamp, false).isEmpty();
     }
 
     /** What is wrong with a trade whenever its taker was accepted, from a stamp on. */

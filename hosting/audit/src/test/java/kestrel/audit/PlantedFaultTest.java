@@ -405,6 +405,30 @@ class PlantedFaultTest {
     }
 
     @Test
+    void anotherPartitionHasNoMomentToHearOfNewFees() {
+        Function<Boolean, Doctored> underOldFees = prompt -> ledger(log -> {
+            int first = firstTrades(log);
+            Doctored.Entry trades = log.get(first);
+            for (int i = first; i < log.size(); i++) {
+                Doctored.Entry entry = log.get(i);
+                if (new Decoder().wrap(entry.payload()).count() < SHARDS) {
+                    rewrite(entry.payload(), prompt, _ -> {});
+                }
+                long stamp = Stamp.next(0, Stamp.micros(trades.stamp()) + 1 + i, 1);
+                log.set(i, new Doctored.Entry(stamp, entry.payload(), entry.cursor()));
+            }
+            Encoder terms = new Encoder();
+            new LedgerWriter()
+                    .wrap(terms, SHARDS)
+                    .pair(TestVenue.LISTING.pairs().getFirst().withFees(0, 0));
+            log.add(first, new Doctored.Entry(trades.stamp(), terms, trades.cursor()));
+        });
+
+        assertThat(checkLedger(underOldFees.apply(true), 2).result()).isEqualTo(AuditReport.Result.VIOLATION);
+        assertThat(checkLedger(underOldFees.apply(false), 2).result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
+    }
+
+    @Test
     void entriesThatCannotBeReadAreNoViolationUnlessTheirCopiesFindDamage() {
         Doctored away = ledger(_ -> {
             throw new Unreadable("an outage has begun", cluster.survey().copies(SETTLEMENT));

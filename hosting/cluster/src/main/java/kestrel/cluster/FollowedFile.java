@@ -53,7 +53,11 @@ record FollowedFile(
                                     .map(FollowedFile::readTwins)
                                     .toList()
                             : List.of(),
-                    toml.has(LEDGER_GAP) ? toml.tables(LEDGER_GAP).stream().map(FollowedFile::readGap).toList() : List.of());
+                    toml.has(LEDGER_GAP)
+                            ? toml.tables(LEDGER_GAP).stream()
+                                    .map(FollowedFile::readGap)
+                                    .toList()
+                            : List.of());
         });
     }
 

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.health.Hole;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
@@ -110,7 +110,14 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-                new FollowedFile(pairing, witness.name(), secrets.newest(), secrets.origin(), funds, twins(standby), List.of())
+                new FollowedFile(
+                                pairing,
+                                witness.name(),
+                                secrets.newest(),
+                                secrets.origin(),
+                                funds,
+                                twins(standby),
+                                List.of())
                         .write(standby);
                 fill.accept(standby);
                 FolderEdits.complete(standby);

@@ -24,12 +24,12 @@ import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
 import kestrel.log.Log;
 import kestrel.log.Segments;
-import kestrel.pipeline.spec.ServiceNames;
-import kestrel.pipeline.spec.Setting;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Landmark;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Disk;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;
@@ -352,7 +352,10 @@ class EarlierRecordTest {
         List<Manifest.Part> parts = Stream.of(SHARD, ServiceNames.SETTLEMENT)
                 .map(service -> new Manifest.Part(service, true, start, start))
                 .toList();
-        return new EarlierRecord(new Manifest(Stamp.at(100), Stamp.at(100), parts, true, List.of(), inventories), saved.file(), archives);
+        return new EarlierRecord(
+                new Manifest(Stamp.at(100), Stamp.at(100), parts, true, List.of(), inventories),
+                saved.file(),
+                archives);
     }
 
     private ClusterFolder heir() {

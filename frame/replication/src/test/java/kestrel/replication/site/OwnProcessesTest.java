@@ -20,13 +20,15 @@ class OwnProcessesTest {
         assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(300, 400)))).isFalse();
 
         assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(500, 600)))).isTrue();
-        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(0, 100), new Hole(300, 401)))).isTrue();
+        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(0, 100), new Hole(300, 401))))
+                .isTrue();
         assertThat(isOwn(Wholeness.ARCHIVE_HOLE, GAPS)).isTrue();
     }
 
     private static boolean isOwn(Wholeness wholeness, List<Hole> lost) {
         Encoder sent = new Encoder();
-        new ServiceStatus(ServiceNames.SETTLEMENT, true, wholeness, lost, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", "", List.of()).write(sent);
+        new ServiceStatus(ServiceNames.SETTLEMENT, true, wholeness, lost, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", "", List.of())
+                .write(sent);
         return OwnProcesses.hasHoleOfItsOwn(ServiceStatus.read(Decoder.of(sent.toArray())), GAPS);
     }
 }

@@ -44,6 +44,10 @@ final class VenueClock {
         Peer(Link link) {
             this.link = link;
         }
+
+        long distanceTo(long clock) {
+            return Math.abs(clock - Math.clamp(clock, least, most));
+        }
     }
 
     private enum Footing {
@@ -191,7 +195,7 @@ final class VenueClock {
             // A late answer fits almost any clock, so it must not undo what earlier ones have shown.
             return;
         }
-        if (mayBeMiddle && footing != Footing.AGREED) {
+        if (mayBeMiddle && footing != Footing.AGREED && (heardAll || !isStillWrong(own, heard.getFirst()))) {
             mayBeAhead = true;
             moveTo(own, nowNanos);
         } else if (mayBeMiddle && latest - earliest <= SMALL_MICROS) {
@@ -208,25 +212,42 @@ final class VenueClock {
         mayBeAhead &= offset - earliest > SMALL_MICROS;
     }
 
+    /** Whether this wall clock was the worse of the two while the venue last ran, and they may be as far apart now. */
+    private boolean isStillWrong(long own, Peer peer) {
+        return Math.abs(skewMicros.getAsLong()) > Math.abs(peer.skewMicros)
+                && peer.distanceTo(expected(own, peer)) <= SMALL_MICROS;
+    }
+
+    /** The peer's clock, if neither has moved since the venue last ran. */
+    private long expected(long own, Peer peer) {
+        return own - skewMicros.getAsLong() + peer.skewMicros;
+    }
+
     /**
-     * Of two distant times after the log's, this takes the earlier, which can still be put right. Whether the earlier is
-     * before the log's would be no test: a slow answer makes a right clock seem so. But if the two were as far apart
-     * while the venue last ran, it takes the one that was right then.
+     * If the two clocks were about as far apart while the venue last ran, this takes the one that was right then. Otherwise, of two
+     * distant times after the log's, it takes the earlier, which can still be put right. Whether the earlier is before the log's would
+     * be no test: a slow answer makes a right clock seem so.
      */
     private void guess(long own, Peer peer, long nowNanos) {
-        long least = peer.least;
-        laterGuess = Math.max(own, least);
-        long logged = loggedMicros.getAsLong() - nowNanos / 1000;
-        long nearer = Math.abs(own - logged) <= Math.abs(least - logged) ? own : least;
-        long ownSkew = skewMicros.getAsLong();
-        if (!isFarFrom(peer, own)) {
-            offset = laterGuess;
-        } else if (isFarFrom(peer, own - ownSkew + peer.skewMicros)) {
-            offset = nearer;
+        long expected = expected(own, peer);
+        long unexplained = peer.distanceTo(expected);
+        long ownSkew = Math.abs(skewMicros.getAsLong());
+        long theirSkew = Math.abs(peer.skewMicros);
+        boolean far = peer.distanceTo(own) > LARGE_MICROS;
+        if (ownSkew != theirSkew && unexplained <= LARGE_MICROS && unexplained < Math.abs(expected - own)) {
+            offset = ownSkew < theirSkew ? own : Math.clamp(expected, peer.least, peer.most);
+        } else if (far) {
+            long logged = loggedMicros.getAsLong() - nowNanos / 1000;
+            offset = Math.abs(own - logged) <= Math.abs(peer.least - logged) ? own : peer.least;
         } else {
-            offset = Math.abs(ownSkew) < Math.abs(peer.skewMicros) ? own : least;
+            offset = Math.max(own, peer.least);
         }
-        footing = Footing.GUESSED;
+        laterGuess = far ? Math.max(offset, Math.max(own, peer.least)) : offset;
+        // A guess is made again at each answer, and so would follow a clock that moves from now on.
+        boolean settled = !far
+                && peer.most - peer.least <= SMALL_MICROS
+                && Math.min(unexplained, peer.distanceTo(own)) <= SMALL_MICROS;
+        footing = settled ? Footing.AGREED : Footing.GUESSED;
     }
 
     private void moveTo(long wanted, long nowNanos) {
@@ -257,10 +278,6 @@ final class VenueClock {
             platform.note("this host's clock has moved " + describe(own - offset)
                     + ", and the venue's time is not following it; check the funds hosts' clocks");
         }
-    }
-
-    private static boolean isFarFrom(Peer peer, long clock) {
-        return Math.max(clock - peer.most, peer.least - clock) > LARGE_MICROS;
     }
 
     private static long middle(long first, long second, long third) {

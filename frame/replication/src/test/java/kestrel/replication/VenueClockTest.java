@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.platform.Agent;
+import kestrel.protocol.Stamp;
 import kestrel.simworld.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,6 +207,65 @@ class VenueClockTest {
         start("a", "b");
 
         assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() == 0);
+        expectError(Duration.ZERO, 10, "a", "b");
+    }
+
+    /** With real members, which must have kept the error on their disks. */
+    @ParameterizedTest
+    @CsvSource({"a,200", "a,900", "b,900", "a,-900", "b,-200", "a,3000"})
+    void aClockThatIsSteadilyALittleWrongMovesNoStampWhenTwoMembersRestart(String wrong, long errorMillis) {
+        Trio trio = new Trio();
+        trio.host(wrong).jumpWallClock(Duration.ofMillis(errorMillis));
+        Trio.NAMES.forEach(trio::start);
+        trio.runSeconds(5);
+        trio.host("c").cutPower();
+        trio.runSeconds(5);
+        List<String> pair = List.of("a", "b");
+        for (int restarts = 0; restarts < 2; restarts++) {
+            pair.forEach(name -> trio.host(name).cutPower());
+            trio.runSeconds(3);
+            pair.forEach(trio::start);
+            trio.commit();
+            trio.runSeconds(5);
+            trio.commit();
+
+            long stamp = trio.member(trio.awaitLeader()).log().lastStamp();
+            assertThat(Stamp.micros(stamp) - trio.world.trueWallMicros()).isBetween(-50_000L, 20_000L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"350,a", "350,b", "-350,a", "-350,b"})
+    void slowFirstAnswersDoNotMakeSuchAClockBelievable(long errorMillis, String slow) {
+        world.host("a").jumpWallClock(Duration.ofMillis(errorMillis));
+        skewMicros.put("a", errorMillis * 1000);
+        world.network().impair(world.host(slow), Duration.ofMillis(400), 1 << 30);
+        start("a", "b");
+        assertThat(world.runUntil(() -> clock("a").isSet() && clock("b").isSet(), Duration.ofSeconds(10)))
+                .isTrue();
+        expectError(Duration.ZERO, 5, "b");
+
+        world.network().impair(world.host(slow), Duration.ZERO, 1 << 30);
+        expectError(Duration.ZERO, 2, "b");
+        expectError(Duration.ZERO, 5, "a", "b");
+    }
+
+    @Test
+    void twoMembersThatStartedWithSoundClocksDoNotFollowOneThatLaterMoves() {
+        world.host("a").jumpWallClock(Duration.ofMillis(10));
+        start("a", "b");
+        world.host("a").jumpWallClock(Duration.ofMillis(500));
+
+        expectError(Duration.ZERO, 10, "a", "b");
+    }
+
+    @Test
+    void aSmallSkewDoesNotExplainALargeDifference() {
+        loggedMicros = world.trueWallMicros();
+        skewMicros.put("a", -200_000L);
+        world.host("b").jumpWallClock(Duration.ofMillis(1100));
+        start("a", "b");
+
         expectError(Duration.ZERO, 10, "a", "b");
     }
 

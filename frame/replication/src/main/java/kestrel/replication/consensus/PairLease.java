@@ -24,7 +24,10 @@ public final class PairLease {
     /** The longest that a successor waits. */
     public static final Duration WAIT = Duration.ofNanos(WAIT_MICROS * 1000);
 
-    /** How much a skew may grow before it is written again. That only shortens the lease. */
+    /** How much a skew may change before it is written again. Two members that restart also choose between their clocks by it. */
+    private static final long CHANGE_MICROS = 50_000;
+
+    /** The same for growth, while stamps are ahead of the venue's time, when it grows all the while. That only shortens the lease. */
     private static final long GROWTH_MICROS = 5_000_000;
 
     /**
@@ -68,8 +71,13 @@ public final class PairLease {
     static void onCommit(Group group, ReplicatedLog log, LongSupplier venueMicros) {
         // In this order, a pause between the two readings only shortens the lease.
         long wall = group.host.platform().wallMicros();
-        long skew = wall - Math.max(venueMicros.getAsLong(), Stamp.micros(log.commitStamp()));
-        if (skew < group.skewMicros() - SLACK_MICROS / 2 || skew > group.skewMicros() + GROWTH_MICROS) {
+        long venue = venueMicros.getAsLong();
+        long stamp = Stamp.micros(log.commitStamp());
+        long skew = wall - Math.max(venue, stamp);
+        long change = skew - group.skewMicros();
+        if (stamp - venue > CHANGE_MICROS
+                ? change < -SLACK_MICROS / 2 || change > GROWTH_MICROS
+                : Math.abs(change) > CHANGE_MICROS) {
             group.keepSkew(skew);
         }
     }

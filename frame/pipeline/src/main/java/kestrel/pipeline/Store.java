@@ -86,6 +86,11 @@ public final class Store<M extends StateMachine> {
             return true;
         }
 
+        /** Whether its log reaches as far as any copy's final entries, as an elected leader's does. */
+        default boolean holdsAllFinalEntries() {
+            return false;
+        }
+
         /** The log and the state are about to be replaced. */
         void onClosing();
 
@@ -378,7 +383,12 @@ public final class Store<M extends StateMachine> {
             ensureSnapshot(header -> header.output().position() >= position);
             return true;
         }
-        return log == null || log.durable() < position;
+        if (log == null) {
+            return true;
+        }
+        // Only final entries are trimmed, so a log that begins beyond them all is another service's, and not worth keeping.
+        boolean isForeign = owner.holdsAllFinalEntries() && log.end() < position;
+        return log.durable() < position && !isForeign;
     }
 
     /** A read of the log failed. */

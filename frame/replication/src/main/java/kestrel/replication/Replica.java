@@ -387,6 +387,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     @Override
+    public boolean holdsAllFinalEntries() {
+        return consensus.leader() != null;
+    }
+
+    @Override
     public void onLogLost() {
         consensus.onLogLost();
     }

@@ -220,6 +220,34 @@ class GrowthTest {
     }
 
     @Test
+    void aLongerCopyThatAnEarlierTryLeftIsReplacedThoughItHasLostItsSnapshots() {
+        Market market = new Market(2);
+        market.lengthenLog(0);
+        List<Machine> members = market.addPartition(0);
+        members.getLast().stop(false, Duration.ofSeconds(4));
+        market.within(5, () -> market.venue().placement().splits().isEmpty());
+        SimDisk disk = members.getFirst().host.disk();
+        SimDisk.Image leftover = disk.image();
+        market.pass(2);
+        market.operate(new AddPartition(
+                1, 2, members.stream().map(one -> one.process.enrolment()).toList()));
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+
+        members.getFirst().stop(true, Duration.ofMillis(100));
+        disk.restore(leftover);
+        String service = ServiceNames.funds(2);
+        disk.files(Store.snapshotPath(service)).forEach(disk::delete);
+        long start = new Folder(disk, Store.logPath(service), 0).numbers(".segment").getFirst();
+        market.pass(2);
+
+        assertThat(new Copy(service, members.getLast()).logEnd()).isLessThan(start);
+        assertThat(members.getFirst().sources()).allMatch(source -> source.store().log() != null);
+        market.within(5, market.cluster::isLive);
+        members.getLast().destroy();
+        market.requireService();
+    }
+
+    @Test
     void theForkWaitsWhileAnotherPartitionIsDown() {
         Market market = new Market(2);
         List<Machine> added = market.addPartition(0);
@@ -383,6 +411,27 @@ class GrowthTest {
             host.post(() -> client.offer(new Request().limit(account, id, 0, Side.BUY, TimeInForce.GTC, 1, 1), id));
             pass(1);
             return reasons.get(id);
+        }
+
+        /** Puts its snapshots further on than the other partitions' logs get. */
+        void lengthenLog(int partition) {
+            long account = LongStream.rangeClosed(1, ACCOUNTS)
+                    .filter(one -> venue().ownership().partitionOf(one) == partition)
+                    .findFirst()
+                    .orElseThrow();
+            List<Machine> members = cluster.holders(ServiceNames.funds(partition));
+            Copy copy = new Copy(ServiceNames.funds(partition), members.getFirst());
+            while (copy.logEnd() < 2_000_000) {
+                host.post(() -> {
+                    for (int burst = 0; burst < 500; burst++) {
+                        client.offer(new Request().cancel(account, nextId++, 0, Long.MAX_VALUE), 0);
+                    }
+                });
+                world.runFor(Duration.ofMillis(10));
+            }
+            members.forEach(member -> member.host.post(
+                    () -> member.sources().forEach(source -> source.store().ensureSnapshot(_ -> false))));
+            pass(1);
         }
 
         void depositForAll() {

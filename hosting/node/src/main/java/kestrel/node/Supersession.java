@@ -1,21 +1,28 @@
 package kestrel.node;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ConfigurationException;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Encoder;
 
 /**
  * Stops a process that has been replaced. What it has heard may be from before its own enrolment, so it waits for the word of a
- * leader. That may be its own successor, which it does not watch, and so asks.
+ * leader. That may be its own successor, which it does not watch, and so asks. A member of a later group also waits for one of
+ * that group, since those alone may know of a move that is not logged yet.
  */
 final class Supersession {
     private final Mesh mesh;
     private final Leaders leaders;
-    private boolean asking;
-    private boolean confirmed;
+    private final Set<String> asking = new HashSet<>();
+    private boolean successorAgrees;
+    private boolean groupAgrees;
     private long askAt;
 
     Supersession(Mesh mesh, Leaders leaders) {
@@ -27,22 +34,37 @@ final class Supersession {
         if (!mesh.isSuperseded()) {
             return;
         }
-        if (confirmed || leaders.leader(0) != null) {
-            throw new ConfigurationException(mesh.self() + " has been replaced by the process at "
-                    + mesh.spec().process(mesh.self()).address() + "; do not start it here");
+        ProcessSpec named = mesh.spec().process(mesh.self());
+        boolean isMember = named.role() == Role.FUNDS;
+        boolean inLaterGroup = isMember && named.partition() != 0;
+        if ((successorAgrees || leaders.leader(0) != null) && (groupAgrees || !inLaterGroup)) {
+            throw new ConfigurationException(mesh.self() + " has been replaced by the process at " + named.address()
+                    + "; do not start it here");
         }
-        if (!asking && nowNanos >= askAt && mesh.spec().members(0).contains(mesh.self())) {
-            askAt = Upkeep.nextTick(nowNanos);
-            askSuccessor();
+        if (nowNanos < askAt) {
+            return;
+        }
+        askAt = Upkeep.nextTick(nowNanos);
+        if (inLaterGroup) {
+            for (String member : mesh.spec().members(named.partition())) {
+                if (!member.equals(mesh.self())) {
+                    ask(member, _ -> groupAgrees = true);
+                }
+            }
+        } else if (isMember) {
+            ask(mesh.self(), upToDate -> successorAgrees |= upToDate);
         }
     }
 
-    /** A member tells of every move that it knows before it answers. */
-    private void askSuccessor() {
-        asking = true;
-        mesh.link(mesh.self()).call(MessageType.VOUCH, new Encoder(0), answer -> {
-            asking = false;
-            confirmed |= answer != null && answer.flag() && mesh.isSuperseded();
-        });
+    /** A member tells of every move that it knows before it answers. The listener hears only if this process is still replaced then. */
+    private void ask(String member, Consumer<Boolean> agreed) {
+        if (asking.add(member)) {
+            mesh.link(member).call(MessageType.VOUCH, new Encoder(0), answer -> {
+                asking.remove(member);
+                if (answer != null && mesh.isSuperseded()) {
+                    agreed.accept(answer.flag());
+                }
+            });
+        }
     }
 }

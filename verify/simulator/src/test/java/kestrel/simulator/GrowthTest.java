@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.log.Folder;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.Relocation;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -27,6 +30,7 @@ import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Address;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Allowance;
+import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Reason;
@@ -244,6 +248,40 @@ class GrowthTest {
         assertThat(members.getFirst().sources()).allMatch(source -> source.store().log() != null);
         market.within(5, market.cluster::isLive);
         members.getLast().destroy();
+        market.requireService();
+    }
+
+    @Test
+    void aSuccessorWhoseMoveOnlyItsOwnPartitionKnowsOfIsNotStoppedByTheFirst() {
+        Market market = new Market(1);
+        List<Machine> members = market.addPartition(0);
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+        Machine old = members.getFirst();
+        List<Machine> survivors = members.subList(1, members.size());
+        Host newHost = market.world.host("successor");
+        for (Machine other : market.cluster.machines) {
+            if (!other.equals(old)) {
+                market.world.network().cutBothWays(old.host, other.host);
+            }
+            if (!members.contains(other)) {
+                survivors.forEach(survivor -> market.world.network().cutBothWays(survivor.host, other.host));
+            }
+        }
+        survivors.forEach(survivor -> market.world.network().cutBothWays(survivor.host, newHost));
+        ProcessSpec moved = old.process.movedTo(new Address("successor", 1), "successor");
+        Encoder question = new Encoder();
+        Relocation.of(moved.enrolment(), 1, market.venue()).write(question);
+        List<Boolean> taken = new ArrayList<>();
+        survivors.forEach(survivor -> market.cluster.inspector.call(
+                survivor.name(), MessageType.RELOCATE, question, answer -> taken.add(answer != null && answer.flag())));
+        market.within(1, () -> taken.equals(List.of(true, true)));
+
+        Machine successor = market.cluster.replace(old, moved);
+        market.pass(2);
+        market.world.network().healAll();
+
+        market.within(5, () -> market.cluster.isLive() && !old.host.isRunning());
+        assertThat(successor.host.isRunning()).isTrue();
         market.requireService();
     }
 

@@ -11,8 +11,10 @@ import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
 import kestrel.pipeline.mesh.Whereabouts;
+import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.Enrol;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ public final class Relocations {
         mesh.onCall(MessageType.RELOCATE, (question, answer) -> {
             Relocation wanted = Relocation.read(question);
             leaders.relocate(wanted);
-            answer.accept(new Encoder().flag(leaders.relocations().contains(wanted)));
+            answer.accept(new Encoder().flag(holds(wanted)));
         });
     }
 
@@ -60,6 +62,16 @@ public final class Relocations {
     public static Whereabouts read(Folder data) {
         Decoder file = RecordFile.read(data, FILE);
         return file == null ? Whereabouts.NONE : Whereabouts.read(file);
+    }
+
+    /** Another member may have passed it on, and a leader logged it, before it was given here. */
+    private boolean holds(Relocation wanted) {
+        Enrolment successor = wanted.successor();
+        return leaders.relocations().contains(wanted)
+                || mesh.whereabouts()
+                        .incarnation(successor.name())
+                        .address()
+                        .equals(new Address(successor.host(), successor.port()).toString());
     }
 
     private boolean hasNews() {

@@ -39,15 +39,30 @@ class RelocationTest {
 
     @BeforeEach
     void relocate() {
-        Link tool = dial("tool", Trio.SPEC, "(tool)");
-        Encoder question = new Encoder();
-        Relocation.of(SUCCESSOR.enrolment(), 1, VENUE).write(question);
-        List<Boolean> answers = new ArrayList<>();
-        tool.call(MessageType.RELOCATE, question, answer -> answers.add(answer != null && answer.flag()));
-        trio.await(() -> answers.contains(true));
+        assertThat(takes(SUCCESSOR)).isTrue();
 
         trio.host("a").cutPower();
         survivor = startSurvivor();
+    }
+
+    /** The other survivor may have passed it on to a leader before the tool gets here. */
+    @Test
+    void oneThatHasBeenLoggedMeanwhileCountsAsTakenAndNoOtherDoes() {
+        survivor.leaders.offer(1, Objects.requireNonNull(survivor.relocations.plan(VENUE)));
+
+        assertThat(takes(SUCCESSOR)).isTrue();
+        assertThat(takes(SUCCESSOR.movedTo(new Address("e", 1), "e"))).isFalse();
+    }
+
+    private boolean takes(ProcessSpec successor) {
+        Link tool = dial("tool", Trio.SPEC, "(tool)");
+        Encoder question = new Encoder();
+        Relocation.of(successor.enrolment(), 1, VENUE).write(question);
+        List<Boolean> answers = new ArrayList<>();
+        tool.call(MessageType.RELOCATE, question, answer -> answers.add(answer != null && answer.flag()));
+        trio.await(() -> !answers.isEmpty());
+        trio.host("tool").kill();
+        return answers.getFirst();
     }
 
     @Test

@@ -189,7 +189,8 @@ public final class Growth {
     private ProcessSpec enrol(ProcessSpec process) {
         boolean awaited = LostMember.isAwaited(site, process);
         // This folder may lack processes that were added on another host, which only a live member can tell.
-        List<ProcessSpec> known = awaited ? List.of() : site.processes();
+        // With no leader the file may be the newer, unless it lacks this very member, and so its whole group.
+        List<ProcessSpec> known = awaited && site.folder.names().contains(process.name()) ? List.of() : site.processes();
         List<ProcessSpec> members = FolderEdits.with(
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {

@@ -138,6 +138,29 @@ class LostMemberTest {
     }
 
     @Test
+    void aMemberOfAPartitionThatTheClusterFileLacksIsReplacedWithNoLeader(@TempDir Path otherHost) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir, "--tls", "--set=mark_out_ms=600000")) {
+            cluster.upAndFund();
+            Files.copy(dir.resolve("cluster.toml"), otherHost.resolve("cluster.toml"));
+            Files.createSymbolicLink(otherHost.resolve("credentials"), dir.resolve("credentials"));
+            cluster.succeed("partition add");
+            List<String> members = cluster.folder.reload().spec().members(1);
+            List<String> survivors = members.subList(1, members.size());
+            cluster.handle.processes().kill(members);
+            cluster.handle.processes().start(survivors);
+            TestCluster.await(() -> cluster.handle.status(survivors, Duration.ofSeconds(1)).stream()
+                    .allMatch(state -> state.status() != null));
+
+            Invocation.of("process", "replace", members.getFirst(), "--dir=" + otherHost, "--host=0.0.0.0")
+                    .output();
+
+            ClusterFolder older = ClusterFolder.open(otherHost);
+            assertThat(older.spec().members(1)).containsExactlyInAnyOrderElementsOf(members);
+            assertThat(older.member(members.getFirst()).address().host()).isEqualTo("0.0.0.0");
+        }
+    }
+
+    @Test
     void theOnlyGatewayCanBeReplaced() {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.upAndFund();

@@ -8,10 +8,9 @@ Found by a model, and shown on real processes.
 The choice was also made again at each answer, so two members followed a clock that moved ahead after their start.
 
 **Fix.** A skew is written when it changes by 50 ms, and decides at any distance that it explains. Once a sharp reading shows that two close clocks agree, or differ as before, the monotonic clock votes for the absent member.
-A vague first reading no longer vouches for a clock that is known to be wrong.
 
 **No fix is possible** for a clock that goes wrong while both members are down. One that is 0.9 s fast and one that is 0.9 s slow then give the same readings. They take the later until the third is back.
 
-**Tests.** In `VenueClockTest`, `aClockThatIsSteadilyALittleWrongMovesNoStampWhenTwoMembersRestart` and the three after it.
+**Tests.** In `VenueClockTest`, `aClockThatIsSteadilyALittleWrongMovesNoStampWhenTwoMembersRestart`, `twoMembersThatStartedWithSoundClocksDoNotFollowOneThatLaterMoves` and `aSmallSkewDoesNotExplainALargeDifference`.
 
 **Cost.** While a member is out, a drifting clock costs a synced write for each 50 ms.

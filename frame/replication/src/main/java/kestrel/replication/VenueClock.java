@@ -52,7 +52,7 @@ final class VenueClock {
 
     private enum Footing {
         NONE,
-        /** Only two clocks have been read, and they differ. */
+        /** Only two clocks have been read, and they differ, or may. */
         GUESSED,
         AGREED
     }
@@ -195,10 +195,7 @@ final class VenueClock {
             // A late answer fits almost any clock, so it must not undo what earlier ones have shown.
             return;
         }
-        if (mayBeMiddle && footing != Footing.AGREED && (heardAll || !isStillWrong(own, heard.getFirst()))) {
-            mayBeAhead = true;
-            moveTo(own, nowNanos);
-        } else if (mayBeMiddle && latest - earliest <= SMALL_MICROS) {
+        if (mayBeMiddle && latest - earliest <= SMALL_MICROS) {
             moveTo(own, nowNanos);
         } else if (heardAll) {
             moveTo(footing == Footing.AGREED ? Math.clamp(offset, earliest, latest) : earliest, nowNanos);
@@ -212,24 +209,14 @@ final class VenueClock {
         mayBeAhead &= offset - earliest > SMALL_MICROS;
     }
 
-    /** Whether this wall clock was the worse of the two while the venue last ran, and they may be as far apart now. */
-    private boolean isStillWrong(long own, Peer peer) {
-        return Math.abs(skewMicros.getAsLong()) > Math.abs(peer.skewMicros)
-                && peer.distanceTo(expected(own, peer)) <= SMALL_MICROS;
-    }
-
-    /** The peer's clock, if neither has moved since the venue last ran. */
-    private long expected(long own, Peer peer) {
-        return own - skewMicros.getAsLong() + peer.skewMicros;
-    }
-
     /**
      * If the two clocks were about as far apart while the venue last ran, this takes the one that was right then. Otherwise, of two
      * distant times after the log's, it takes the earlier, which can still be put right. Whether the earlier is before the log's would
      * be no test: a slow answer makes a right clock seem so.
      */
     private void guess(long own, Peer peer, long nowNanos) {
-        long expected = expected(own, peer);
+        // The peer's clock, if neither has moved since the venue last ran.
+        long expected = own - skewMicros.getAsLong() + peer.skewMicros;
         long unexplained = peer.distanceTo(expected);
         long ownSkew = Math.abs(skewMicros.getAsLong());
         long theirSkew = Math.abs(peer.skewMicros);

@@ -250,6 +250,24 @@ class VenueClockTest {
         expectError(Duration.ZERO, 5, "a", "b");
     }
 
+    /** No skew tells of this clock, which went wrong while the two were down. */
+    @ParameterizedTest
+    @CsvSource({"1200,a", "1200,b", "-1200,a", "-1200,b"})
+    void slowFirstAnswersGiveAtMostAGuess(long errorMillis, String slow) {
+        loggedMicros = world.trueWallMicros();
+        world.host("a").jumpWallClock(Duration.ofMillis(errorMillis));
+        world.network().impair(world.host(slow), Duration.ofMillis(1250), 1 << 30);
+        start("a", "b");
+        assertThat(world.runUntil(() -> clock("a").isSet() && clock("b").isSet(), Duration.ofSeconds(20)))
+                .isTrue();
+
+        world.network().impair(world.host(slow), Duration.ZERO, 1 << 30);
+        world.runFor(Duration.ofSeconds(8));
+        for (VenueClock clock : clocks.values()) {
+            assertThat(world.trueWallMicros() - clock.micros()).isBetween(-20_000L, clock.doubtMicros() + 20_000);
+        }
+    }
+
     @Test
     void twoMembersThatStartedWithSoundClocksDoNotFollowOneThatLaterMoves() {
         world.host("a").jumpWallClock(Duration.ofMillis(10));

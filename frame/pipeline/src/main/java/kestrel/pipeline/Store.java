@@ -386,7 +386,8 @@ public final class Store<M extends StateMachine> {
         if (log == null) {
             return true;
         }
-        // Only final entries are trimmed, so a log that begins beyond them all is another service's, and not worth keeping.
+        // Only final entries are trimmed, so a log that begins beyond them all is another service's, and not worth
+        // keeping.
         boolean isForeign = owner.holdsAllFinalEntries() && log.end() < position;
         return log.durable() < position && !isForeign;
     }

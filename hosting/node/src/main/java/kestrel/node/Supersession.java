@@ -38,8 +38,8 @@ final class Supersession {
         boolean isMember = named.role() == Role.FUNDS;
         boolean inLaterGroup = isMember && named.partition() != 0;
         if ((successorAgrees || leaders.leader(0) != null) && (groupAgrees || !inLaterGroup)) {
-            throw new ConfigurationException(mesh.self() + " has been replaced by the process at " + named.address()
-                    + "; do not start it here");
+            throw new ConfigurationException(
+                    mesh.self() + " has been replaced by the process at " + named.address() + "; do not start it here");
         }
         if (nowNanos < askAt) {
             return;

@@ -190,7 +190,8 @@ public final class Growth {
         boolean awaited = LostMember.isAwaited(site, process);
         // This folder may lack processes that were added on another host, which only a live member can tell.
         // With no leader the file may be the newer, unless it lacks this very member, and so its whole group.
-        List<ProcessSpec> known = awaited && site.folder.names().contains(process.name()) ? List.of() : site.processes();
+        List<ProcessSpec> known =
+                awaited && site.folder.names().contains(process.name()) ? List.of() : site.processes();
         List<ProcessSpec> members = FolderEdits.with(
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {

@@ -241,11 +241,13 @@ class GrowthTest {
         disk.restore(leftover);
         String service = ServiceNames.funds(2);
         disk.files(Store.snapshotPath(service)).forEach(disk::delete);
-        long start = new Folder(disk, Store.logPath(service), 0).numbers(".segment").getFirst();
+        long start =
+                new Folder(disk, Store.logPath(service), 0).numbers(".segment").getFirst();
         market.pass(2);
 
         assertThat(new Copy(service, members.getLast()).logEnd()).isLessThan(start);
-        assertThat(members.getFirst().sources()).allMatch(source -> source.store().log() != null);
+        assertThat(members.getFirst().sources())
+                .allMatch(source -> source.store().log() != null);
         market.within(5, market.cluster::isLive);
         members.getLast().destroy();
         market.requireService();

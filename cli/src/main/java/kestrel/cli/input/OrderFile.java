@@ -76,8 +76,9 @@ public final class OrderFile {
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
-    private static final Pattern HEADING_OF_TIMES = Pattern.compile(
-            "(?!.*(bid|ask|offer|buy|sell)).*(time|(?<!up)date|clock|hour|when|(created|sent|updated)_?at).*");
+    private static final Pattern HEADING_OF_TIMES = Pattern.compile("(?!.*(bid|ask|offer|buy|sell))(.*\\P{L})?"
+            + "((date|local|sending|transact)?time(stamp)?|date|clock|hour|when|(created|sent|updated)_?at)"
+            + "(\\P{L}.*)?");
     private static final Action[] ACTIONS = {
         Action.NEW, Action.CANCEL, Action.REPLACE, Action.MASS_CANCEL, Action.QUOTE, Action.PROTECT
     };

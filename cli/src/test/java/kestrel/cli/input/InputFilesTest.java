@@ -364,8 +364,11 @@ class InputFilesTest {
 
     @Test
     void aTimeOfDayIsNoLevelIfItsHeadingSaysSo() throws IOException {
-        assertThat(quotePlacesLevels("bids,local_time", "99:1,09:30")).containsExactly(true);
-        for (String heading : List.of("offers", "updated_asks", "updates", "realtime_offers")) {
+        for (String heading : List.of("local_time", "Time (UTC)", "TransactTime", "date", "created_at")) {
+            assertThat(quotePlacesLevels("bids," + heading, "99:1,09:30")).containsExactly(true);
+        }
+        for (String heading : List.of(
+                "offers", "updated_asks", "updates", "realtime_offers", "candidate", "consolidated", "sentiment")) {
             assertThatThrownBy(() -> quotePlacesLevels("bids," + heading, "9:1,09:30"))
                     .hasMessageContaining("levels under another heading");
         }

@@ -100,7 +100,7 @@ final class EarlierRecord {
             if (!absent.isEmpty()) {
                 Progress.say(
                         "the old venue was still copying " + String.join(", ", absent)
-                                + " from an earlier archive, which cannot be read here; this folder lacks those older records, so keep that archive");
+                                + " from an earlier archive, which its backup does not lead to here; unless you named that with --archive, this folder lacks those older records, so keep it");
             }
         } catch (UncheckedIOException e) {
             throw new CommandException("what came before the backup cannot be copied: " + e.getMessage(), e);

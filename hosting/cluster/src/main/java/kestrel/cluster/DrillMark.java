@@ -3,6 +3,7 @@ package kestrel.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kestrel.protocol.History;
 import kestrel.runtime.FolderDisk;
 
 /** Says that a restored venue is a rehearsal, in its folder and in its archive, which may lie on the real venue's storage. */
@@ -22,10 +23,16 @@ public final class DrillMark {
         keepInArchive(folder);
     }
 
+    /** Earlier releases marked no drill, but a restored folder that has no notes of its predecessors has ended none. */
+    static boolean mayBeDrill(ClusterFolder folder) {
+        return Files.exists(fileIn(folder))
+                || (folder.file().history() != History.UNKNOWN && !new Predecessors(folder).wereNoted());
+    }
+
     /** A standby's file names no history, so the mark that it inherits is not its own, or is that of an earlier standby. */
     static void handOn(ClusterFolder live, ClusterFolder standby) throws IOException {
         Files.deleteIfExists(fileIn(standby));
-        if (Files.exists(fileIn(live))) {
+        if (mayBeDrill(live)) {
             set(standby);
         }
     }

@@ -277,6 +277,10 @@ public final class Predecessors implements OldArchives {
         return isWhole() && (archiveNotes().size() > 1 || isOnOwnStorage);
     }
 
+    boolean wereNoted() {
+        return Files.isDirectory(notes);
+    }
+
     private boolean isWhole() {
         return Files.exists(notes.resolve(OWN));
     }

@@ -92,7 +92,7 @@ final class WatchedArchive {
         if (holding.isEmpty()) {
             return Optional.of(
                     "no archive of it is known that its funds members watch, as they would not a copy, an image, or storage"
-                            + " that was taken from them; a drill's never counts");
+                            + " that was taken from them; a drill's never counts, nor that of a restored folder with no credentials/predecessors/");
         }
         return members(all).size() == ClusterSpec.MEMBERS && members(holding).size() > ClusterSpec.MEMBERS / 2
                 ? Optional.empty()

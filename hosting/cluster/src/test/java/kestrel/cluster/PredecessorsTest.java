@@ -460,6 +460,24 @@ class PredecessorsTest {
         assertThat(post(restore(standby, promoted, true)).failure()).contains("drill");
     }
 
+    /** Such a release left no mark of a drill. Only its real restores have notes. */
+    @Test
+    void theHeirOfAnEarlierReleasesDrillNeedsTheOperatorsWordToo() throws IOException {
+        ClusterFolder drill = restore(first, ALONE, false);
+        Path notes = drill.path().resolve("credentials/predecessors");
+        ClusterFolder.deleteTree(notes);
+        run(drill, Role.FUNDS);
+        ClusterFolder heir = restore(drill, ALONE, true);
+
+        assertThat(post(heir).failure()).contains("drill");
+        assertThat(DrillMark.fileIn(standbyOf(drill, "standby"))).exists();
+
+        // The runbook's step for a real venue that release 0.5.0 restored.
+        Files.writeString(Files.createDirectory(notes).resolve("own.folder"), "archive\n");
+        run(drill, Role.FUNDS);
+        assertThat(post(heir).failure()).isEmpty();
+    }
+
     @Test
     void theStandbyOfADrillsRealHeirIsNoDrill() throws IOException {
         ClusterFolder drill = restore(first, ALONE, false);

@@ -480,6 +480,10 @@ final class OrderEntry {
         } else if (next.action == Action.NEW && !ticket.possDup && !store.orders.hasRoomForSent()) {
             // Funds has granted less than it had offered.
             onUnsent(ticket, next, Reason.TOO_MANY_ORDERS);
+        } else if (next.action == Action.REPLACE
+                && !ticket.possDup
+                && !store.orders.hasRoomToRename(next.account, next.target)) {
+            onUnsent(ticket, next, Reason.TOO_MANY_ORDERS);
         } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
             onUnsent(ticket, next, venue.client().whyNotTaken(next));
         }

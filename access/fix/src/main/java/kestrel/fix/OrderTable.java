@@ -130,6 +130,15 @@ final class OrderTable {
         return neededBytes(0) <= tape.roomBytes();
     }
 
+    /** The same for the replaces that are on their way. The first to rename one of the table's orders adds an alias and a label. */
+    boolean hasRoomToRename(long account, long id) {
+        int row = find(account, id);
+        boolean grows = row == NONE
+                ? sent.labelOf(account, id) != null
+                : label(row).isEmpty() || idOf(account, label(row)) == id;
+        return !grows || neededFor((long) sent.size() + names.pending(), 0) <= tape.roomBytes();
+    }
+
     /** How long the tape may have to become for that. Rows that have gone take room for as long as their restatement is the last. */
     long neededBytes(long restatedBytes) {
         return neededFor(sent.size(), restatedBytes);

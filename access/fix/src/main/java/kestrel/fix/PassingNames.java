@@ -49,6 +49,10 @@ final class PassingNames {
         return !pending.isEmpty() && pending.containsKey(new OrderTable.Id(account, id));
     }
 
+    int pending() {
+        return pending.size();
+    }
+
     void propose(long account, long id, long order) {
         change(new OrderTable.Id(account, id), new Name(order, PENDING));
     }

@@ -106,6 +106,22 @@ class FixBudgetTest extends FixScene {
     }
 
     @Test
+    void norDoesItRenameMoreOfThem() {
+        ann.send(buy("first", 1, 1, 1)).send(replace("second", "first", 1, "2")).expectOnly("150=0", "150=5");
+        List<String> placed = fill(ann, 1);
+        List<Map<Integer, String>> answers = new ArrayList<>();
+        for (String id : placed) {
+            answers.addAll(ann.send(replace("r" + id.substring(1), id, 1, "2")).sync());
+        }
+
+        assertThat(answers).hasSameSizeAs(placed).anyMatch(each -> ScriptedFirm.has(each, "35=9|58=too_many_orders*"));
+        ann.send(replace("third", "second", 1, "3")).expectOnly("150=5");
+        assertThat(ann.send(massCancel("all")).sync())
+                .filteredOn(each -> ScriptedFirm.has(each, "150=4"))
+                .hasSize(placed.size() + 1);
+    }
+
+    @Test
     void laterSessionsOfItsKeyLeaveItThatRoom() {
         List<String> placed = fill(ann, 1);
         int sessions = 0;

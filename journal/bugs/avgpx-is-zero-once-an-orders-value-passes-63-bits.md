@@ -14,11 +14,15 @@ All accounts together cannot hold more units of an asset than that, so one order
 For an order that had filled only at 60,000,000,007 ticks, one more lot past the limit made the average 60,000,000,006.99999992, and 10,000 made it 60,000,000,006.99954463:
 below a seller's own limit, with nothing to show that it is wrong. Existing Java programs would also read a negative `filledValue`. That is worse than saying that the average is not known, so it was dropped.
 
+**Tried next.** A second word in the FIX session alone, which went on from the last exact sum, and in its stored fills. On real processes the case then passed, with 678.57142857142857.
+But a drop copy that logged on later had 0 for the same order's next fill, and so had a mass status and another session's status request, since those come from funds' one word.
+One `ExecID` would have two averages, and the bug would stay, at the price of a new form of stored message. It was dropped.
+
 **Ruled out by reading:**
 
 | Way | Why not |
 |---|---|
 | Read the word as unsigned | It only doubles the limit, which replaces can pass as well, and Java programs read a negative sum |
 | End a replace as `overflow` if the order could then pass the limit | It refuses replaces whose orders never would, such as that of the case's `control`. It also misses a sell that trades above its limit |
-| Have the FIX session add up the fills | The sum is lost in a gap, sessions would disagree, and other APIs keep the stopped one |
-| A second word | This alone is exact, and is what is left to try. Other fields follow the sum in reports, `TradeTotals`, `LevelList` and `MissedFill`, so an existing client would misread the rest of the frame. It needs a new version of the client protocol, new forms in the shards' logs and the ledger, and wider rows in `OrderNotes`, `PartFills`, `Ladders`, the receipts and FIX's `OrderTable`. A mistake there could lose fills, for a figure that no money depends on |
+| Leave `AvgPx` out | FIX 4.4 requires it, so a stock engine would reject the fill. No trade has the price 0, so that figure at least cannot pass for an average |
+| A second word throughout the venue | This alone is exact, and is what is left to try. Other fields follow the sum in reports, `TradeTotals`, `LevelList` and `MissedFill`, so an existing client would misread the rest of the frame. It needs a new version of the client protocol, new forms in the shards' logs and the ledger, and wider rows in `OrderNotes`, `PartFills`, `Ladders`, the receipts and FIX's `OrderTable`. A mistake there could lose fills, for a figure that no money depends on |

@@ -8,7 +8,7 @@
 
 **Fix.** A Logon whose accounts have a modulus holds that before it takes the session over.
 
-**What is left.** A key's last connection is not held. By reading, a rival can take it in the same way, and holding it would refuse every takeover of a key that is at its share. [Plain ranges](fix-logon-lost-a-plain-ranges-room.md) have since been fixed.
+**What is left.** A key's last connection is not held. A rival [can take it](refused-logon-displaces-the-holder-at-a-keys-limit.md) in the same way, and holding it would refuse every takeover of a key that is at its share. [Plain ranges](fix-logon-lost-a-plain-ranges-room.md) have since been fixed.
 
 **Test.** `FixTakeoverTest.aLogonWithTheHoldersOwnTermsKeepsItsRoom`.
 

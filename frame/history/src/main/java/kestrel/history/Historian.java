@@ -145,7 +145,14 @@ public final class Historian implements Agent {
         indexAt = nowNanos + INDEX_CHECK_NANOS;
         Source source = host.source(ServiceNames.SETTLEMENT);
         Log log = source == null ? null : source.store().log();
-        if (log == null || !index.hasWork(log.stored())) {
+        if (source == null || log == null) {
+            return;
+        }
+        List<Long> gaps = index.gaps();
+        if (!gaps.isEmpty() && !source.store().confirmsLack(gaps)) {
+            index.retryGaps();
+        }
+        if (!index.hasWork(log.stored())) {
             return;
         }
         if (indexer == null) {
@@ -153,7 +160,9 @@ public final class Historian implements Agent {
         }
         long stored = log.stored();
         indexAt = IDLE;
-        indexer.submit(() -> indexOnce(log.segments(), stored), failure -> {
+        long stuckAt = index.stuckAt();
+        boolean isLost = stuckAt != LedgerIndex.NOWHERE && source.store().confirmsLack(List.of(stuckAt));
+        indexer.submit(() -> indexOnce(log.segments(), stored, isLost), failure -> {
             indexAt = failure.isEmpty() ? 0 : host.platform().nanos() + INDEX_CHECK_NANOS;
             if (!failing && !failure.isEmpty()) {
                 host.platform().note("cannot index the ledger, so searches will be slow until that works: " + failure);
@@ -162,9 +171,9 @@ public final class Historian implements Agent {
         });
     }
 
-    private String indexOnce(Segments segments, long stored) {
+    private String indexOnce(Segments segments, long stored, boolean isLost) {
         try {
-            index.work(indexed.open(segments, archive::segments, stored));
+            index.work(indexed.open(segments, archive::segments, stored), isLost);
             return "";
         } catch (LogFiles.Unreadable | UncheckedIOException | MalformedException e) {
             return String.valueOf(e.getMessage());
@@ -245,8 +254,10 @@ public final class Historian implements Agent {
         Page page = search.topic() == Search.Topic.LATEST
                 ? new LatestTrades(search, ledger, index, lookUp).run()
                 : new LedgerSearch(search, ledger, index, lookUp).run();
-        return page.entries().isEmpty() || search.topic() == Search.Topic.GAP
-                ? page
-                : page.marking(reversed.in(ledger, index, lookUp));
+        if (page.entries().isEmpty() || search.topic() == Search.Topic.GAP) {
+            return page;
+        }
+        long oldest = page.entries().stream().mapToLong(Page.Found::stamp).min().orElseThrow();
+        return page.marking(reversed.since(oldest, ledger, index, lookUp));
     }
 }

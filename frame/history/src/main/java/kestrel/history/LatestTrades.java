@@ -1,7 +1,5 @@
 package kestrel.history;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +36,15 @@ final class LatestTrades {
     Page run() {
         Stretch last = index.at(ledger.end() - 1);
         long from = last == null ? Math.min(index.end(), ledger.end()) : last.from();
-        if (ledger.end() - from > MAX_UNINDEXED_BYTES) {
-            throw new MalformedException("the ledger is not indexed yet");
-        }
-        scan(from, ledger.end());
-        takeFromNewest();
+        takeUnindexed(from, ledger.end());
         while (!isFull() && from > 0) {
-            Stretch stretch = requireNonNull(index.at(from - 1));
+            Stretch stretch = index.before(from);
+            long indexedEnd = stretch == null ? 0 : stretch.to().position();
+            if (stretch == null || indexedEnd < from) {
+                takeUnindexed(indexedEnd, from);
+                from = indexedEnd;
+                continue;
+            }
             if (stretch.firstStamp() <= search.fromStamp()) {
                 lookUp(stretch, from);
                 takeFromNewest();
@@ -52,6 +52,14 @@ final class LatestTrades {
             from = stretch.from();
         }
         return new Page(found, Map.of(), true, 0);
+    }
+
+    private void takeUnindexed(long from, long end) {
+        if (end - from > MAX_UNINDEXED_BYTES) {
+            throw new MalformedException("the ledger is not indexed yet");
+        }
+        scan(from, end);
+        takeFromNewest();
     }
 
     private boolean isFull() {

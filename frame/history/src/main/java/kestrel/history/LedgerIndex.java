@@ -1,5 +1,6 @@
 package kestrel.history;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -9,14 +10,20 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import kestrel.log.Folder;
 import org.jspecify.annotations.Nullable;
 
-/** The index files that follow on from the ledger's start. One worker extends them while another searches. */
+/** The index files that follow on from the ledger's start, and from the end of each gap in it. One worker extends them while another searches. */
 final class LedgerIndex {
+    static final long NOWHERE = -1;
+
     private final Folder folder;
     private final String process;
     private final int stretchBytes;
     private final NavigableMap<Long, Stretch> stretches = new ConcurrentSkipListMap<>();
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+    private final NavigableSet<Long> gaps = new ConcurrentSkipListSet<>();
     private @Nullable StretchWriter writer;
+    private volatile long stuckAt = NOWHERE;
+    /** The end of the last gap that was passed over. */
+    private volatile long resumedAt;
 
     /** A stretch is two of the ledger's segments long, as far as a row's offset reaches. */
     LedgerIndex(Folder folder, String process, long segmentBytes) {
@@ -33,8 +40,38 @@ final class LedgerIndex {
     }
 
     long end() {
-        Map.Entry<Long, Stretch> last = stretches.lastEntry();
-        return last == null ? 0 : last.getValue().to().position();
+        Stretch last = before(Long.MAX_VALUE);
+        return Math.max(resumedAt, last == null ? 0 : last.to().position());
+    }
+
+    /** The last that starts before a position. */
+    @Nullable
+    Stretch before(long position) {
+        Map.Entry<Long, Stretch> last = stretches.lowerEntry(position);
+        return last == null ? null : last.getValue();
+    }
+
+    /** Of the first stretch that starts after a position, or {@link Long#MAX_VALUE}. */
+    long startAfter(long position) {
+        return Objects.requireNonNullElse(stretches.higherKey(position), Long.MAX_VALUE);
+    }
+
+    /** Where the ledger could not be read for the next file, or {@link #NOWHERE}. */
+    long stuckAt() {
+        return stuckAt;
+    }
+
+    /** Where those begin that have been passed over. */
+    List<Long> gaps() {
+        return List.copyOf(gaps);
+    }
+
+    /** Goes back to the first gap, since the entries may have turned up. Not while {@link #work} runs. */
+    void retryGaps() {
+        stretches.tailMap(gaps.first()).clear();
+        gaps.clear();
+        resumedAt = 0;
+        stuckAt = NOWHERE;
     }
 
     void onDamaged(Stretch stretch) {
@@ -45,14 +82,36 @@ final class LedgerIndex {
         return stored - end() >= stretchBytes || (!damaged.isEmpty() && stored >= end());
     }
 
-    /** Mends one file, or adds one: that of the twin or of an earlier run if it fits the ledger, or else a new one. */
-    void work(LogFiles ledger) {
+    /**
+     * Mends one file, or adds one: that of the twin or of an earlier run if it fits the ledger, or else a new one.
+     *
+     * @param isLost whether no copy has the entries at {@link #stuckAt}
+     */
+    void work(LogFiles ledger, boolean isLost) {
         Long broken = damaged.pollFirst();
-        if (broken != null) {
-            Stretch old = Objects.requireNonNull(stretches.get(broken));
-            stretches.put(broken, write(ledger, broken, (int) (old.lastEntry() - broken) + 1));
+        Stretch old = broken == null ? null : stretches.get(broken);
+        if (old != null) {
+            stretches.put(old.from(), write(ledger, old.from(), (int) (old.lastEntry() - old.from()) + 1));
             return;
         }
+        if (ledger.end() - end() < stretchBytes) {
+            return;
+        }
+        try {
+            extend(ledger);
+            stuckAt = NOWHERE;
+        } catch (LogFiles.Unreadable gap) {
+            if (!isLost || gap.position != stuckAt) {
+                stuckAt = gap.position;
+                throw gap;
+            }
+            resumedAt = ledger.after(gap);
+            gaps.add(gap.position);
+            stuckAt = NOWHERE;
+        }
+    }
+
+    private void extend(LogFiles ledger) {
         long from = end();
         Stretch found = Stretch.read(folder, from);
         if (found != null && found.to().position() > ledger.end()) {

@@ -50,19 +50,55 @@ final class LedgerSearch {
 
     Page run() {
         while (goesOn() && position < ledger.end()) {
-            Stretch stretch = index.at(position);
-            if (stretch == null || stretch.to().position() > ledger.end()) {
-                scan(ledger.end());
-                continue;
-            }
             try {
-                search(stretch);
-            } catch (MalformedException _) {
-                index.onDamaged(stretch);
-                scan(stretch.to().position());
+                searchNext();
+            } catch (LogFiles.Unreadable gap) {
+                passOver(gap);
             }
         }
         return new Page(found, opening, ended || position >= ledger.end(), position);
+    }
+
+    private void searchNext() {
+        Stretch stretch = index.at(position);
+        if (stretch == null || stretch.to().position() > ledger.end()) {
+            scan(Math.min(ledger.end(), index.startAfter(position)));
+            return;
+        }
+        try {
+            search(stretch);
+        } catch (MalformedException _) {
+            index.onDamaged(stretch);
+            scan(stretch.to().position());
+        }
+    }
+
+    /** Only where what follows a gap shows that nothing in it is wanted. A statement's opening balances need all of it. */
+    private void passOver(LogFiles.Unreadable gap) {
+        if (search.topic() == Search.Topic.TRADE) {
+            findTradeAfter(gap);
+            return;
+        }
+        boolean beginsLater = search.fromStamp() > 0 && search.topic() != Search.Topic.STATEMENT;
+        long next = beginsLater ? ledger.seek(gap.position, search.fromStamp() - 1) : gap.position;
+        if (next <= gap.position) {
+            throw gap;
+        }
+        position = next;
+    }
+
+    /** In one page, since a later one would not know of the gap, and could deny a trade that lay in it. */
+    private void findTradeAfter(LogFiles.Unreadable gap) {
+        position = ledger.after(gap);
+        for (long next = position; found.isEmpty() && next != Page.END; ) {
+            Page page = new LedgerSearch(search.from(next), ledger, index, lookUp).run();
+            found.addAll(page.entries());
+            next = page.next();
+        }
+        if (found.isEmpty()) {
+            throw gap;
+        }
+        ended = true;
     }
 
     private boolean goesOn() {

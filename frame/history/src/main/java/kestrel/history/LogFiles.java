@@ -25,8 +25,11 @@ final class LogFiles {
 
     /** No file has a valid entry there. */
     static final class Unreadable extends RuntimeException {
+        final long position;
+
         Unreadable(long position) {
             super("the log cannot be read at position " + position, null, false, false);
+            this.position = position;
         }
     }
 
@@ -66,6 +69,20 @@ final class LogFiles {
                 .filter(Objects::nonNull)
                 .mapToLong(Long::longValue)
                 .min();
+    }
+
+    /** Where the log can be read again after a failure. Throws that failure if it cannot. */
+    long after(Unreadable gap) {
+        for (long position = gap.position; ; ) {
+            long next = fileAfter(position).orElse(end);
+            if (next >= end) {
+                throw gap;
+            }
+            if (startsBy(next, Long.MAX_VALUE)) {
+                return next;
+            }
+            position = next;
+        }
     }
 
     /** The first file of each stretch of so many bytes, in the log or its archive. Only those start alike on every copy. */

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import kestrel.log.Archive;
 import kestrel.log.Block;
@@ -31,12 +33,16 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.ledger.LedgerWriter;
+import kestrel.protocol.ledger.TradeId;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.simworld.SimDisk;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds searches by the index to a plain reading of the records that were written. */
 @Tag("slow")
@@ -140,9 +146,76 @@ class LedgerSearchTest {
         requireRightAnswers();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatFollowsAGapIsFoundAndNothingInItIsDenied(boolean isIndexedFirst) {
+        writeLedger(1);
+        Folder folder = new Folder(disk, "ledger1", 7);
+        List<Long> starts = List.copyOf(new Segments(folder).starts());
+        long lostStamp = files.at(starts.get(5), LogFiles.BULK_BYTES).stamp();
+        long lostTrade = written.stream()
+                .filter(record -> record.stamp > lostStamp && record.kind == LedgerRecord.TRADE)
+                .findFirst()
+                .orElseThrow()
+                .tradeSeq;
+        long afterGap = files.at(starts.get(6), LogFiles.BULK_BYTES).stamp() + 1;
+        if (isIndexedFirst) {
+            indexAll();
+        }
+        String lost = folder.numbered(starts.get(5), ".segment");
+        disk.rename(lost, folder.file("away"));
+        files.open(new Segments(new Folder(disk, "trimmed", 7)), () -> new Segments(folder), files.end());
+        if (!isIndexedFirst) {
+            assertThatThrownBy(this::indexAll).isInstanceOf(LogFiles.Unreadable.class);
+            index.work(files, true);
+            indexAll();
+        }
+        ReversedTrades reversed = new ReversedTrades();
+        LongFunction<Set<TradeId>> since = stamp -> reversed.since(stamp, files, index, new StretchReader(indexFolder));
+
+        require(Search.of(Search.Topic.ACCOUNT, BUSY, 0).between(afterGap, Long.MAX_VALUE));
+        require(Search.feedOf(Accounts.modulo(7, 3)).between(afterGap, Long.MAX_VALUE));
+        require(Search.of(
+                Search.Topic.TRADE,
+                0,
+                written.stream().mapToLong(Written::tradeSeq).max().orElseThrow()));
+        requireLatest(BUSY, 500, Long.MAX_VALUE, 0);
+        Set<TradeId> later = Set.copyOf(since.apply(afterGap));
+        for (ThrowingCallable needsTheGap : List.<ThrowingCallable>of(
+                () -> require(Search.of(Search.Topic.ACCOUNT, BUSY, 0).between(lostStamp + 1, Long.MAX_VALUE)),
+                () -> require(Search.of(Search.Topic.TRADE, 0, lostTrade)),
+                () -> requireLatest(BUSY, 100_000, Long.MAX_VALUE, 0),
+                () -> since.apply(lostStamp))) {
+            assertThatThrownBy(needsTheGap).isInstanceOf(LogFiles.Unreadable.class);
+        }
+        if (!isIndexedFirst) {
+            assertThatThrownBy(() ->
+                            require(Search.of(Search.Topic.STATEMENT, BUSY, 0).between(afterGap, Long.MAX_VALUE)))
+                    .isInstanceOf(LogFiles.Unreadable.class);
+        }
+
+        disk.rename(folder.file("away"), lost);
+        assertThat(later).hasSizeGreaterThanOrEqualTo(reversalsFrom(afterGap));
+        assertThat(since.apply(0)).hasSize(reversalsFrom(0));
+        requireRightAnswers();
+        if (!isIndexedFirst) {
+            index.retryGaps();
+            indexAll();
+            assertThat(index.at(starts.get(5))).isNotNull();
+            requireRightAnswers();
+        }
+    }
+
+    private int reversalsFrom(long stamp) {
+        return (int) written.stream()
+                .filter(record ->
+                        record.stamp >= stamp && record.kind == LedgerRecord.OPERATION && !record.postings.isEmpty())
+                .count();
+    }
+
     private void indexAll() {
         while (index.hasWork(files.end())) {
-            index.work(files);
+            index.work(files, false);
         }
     }
 

@@ -31,6 +31,8 @@ final class Originals {
 
     void readFolder(Path storage) {
         read(old -> WatchedArchive.in(HistoryFolders.of(storage, old.history())), Optional.empty());
+        // A copy of one history's folder may have any name.
+        read(_ -> WatchedArchive.in(storage), Optional.empty());
     }
 
     void readBucket(BucketDisk bucket, boolean isInReach) {

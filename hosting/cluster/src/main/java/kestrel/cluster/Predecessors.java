@@ -175,7 +175,7 @@ public final class Predecessors implements OldArchives {
         // A bucket's connections are kept from one try to the next.
         Map<Path, List<WatchedArchive>> buckets = new ConcurrentHashMap<>();
         return () -> {
-            if (hasPosted || Files.notExists(note)) {
+            if ((hasPosted && !isAway(note)) || Files.notExists(note)) {
                 return Outcome.PAID;
             }
             try {
@@ -228,11 +228,12 @@ public final class Predecessors implements OldArchives {
         return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
     }
 
-    /** None if a bucket's key is among them, since a part would pass for the whole. */
+    /** None that an opening waits for if a bucket's key is among those, since a part would pass for the whole. */
     List<Path> notesWithoutKeys() {
-        return archiveNotes().stream().anyMatch(Predecessors::isBucket)
-                ? List.of()
-                : notes().stream().filter(note -> !isBucket(note)).toList();
+        boolean needsKey = archiveNotes().stream().anyMatch(Predecessors::isBucket);
+        return notes().stream()
+                .filter(note -> !isBucket(note) && (!needsKey || isAway(note)))
+                .toList();
     }
 
     void copyTo(Path backup, boolean withKeys) {

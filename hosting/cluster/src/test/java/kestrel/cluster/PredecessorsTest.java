@@ -575,6 +575,38 @@ class PredecessorsTest {
         }
     }
 
+    @Test
+    void aCopyOfARestoredVenuesArchiveNamesItsOriginalUnderAnyName() throws Exception {
+        ClusterFolder restored = open(restore(first, ALONE, false));
+        ClusterFolder.deleteTree(first.archiveDir());
+        Path backup = Files.createDirectories(restored.archiveDir().resolve("backups/only"));
+        FolderEdits.saveWithoutKeys(restored, restored.members(), backup);
+
+        ClusterFolder vouched = restoreFrom(copyOf(restored.archiveDir()).resolve("backups/only"), ALONE);
+
+        assertThat(pay(vouched)).contains(Outcome.PAID);
+        assertThat(noticeFor(restored)).hasValue(vouched.file().history());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrdinaryOpeningStillOwesAnArchiveThatWasAway(boolean besideABucket) throws IOException {
+        Path away = Files.move(first.archiveDir(), files.resolve("away"));
+        ClusterFolder vouched = restore(first, ALONE, false);
+        run(vouched, Role.FUNDS);
+        if (besideABucket) {
+            Files.writeString(vouched.path().resolve("credentials/predecessors/9.toml"), "");
+        }
+        ClusterFolder heir = restore(vouched, ALONE, true);
+        Predecessors owed = new Predecessors(heir);
+        assertThat(owed.post().failure()).isEmpty();
+
+        Files.move(away, first.archiveDir());
+        owed.debts().forEach(Debt::pay);
+
+        assertThat(noticeFor(first)).hasValue(heir.file().history());
+    }
+
     /** The first cluster archives in the original, which is copied and then goes away. */
     private ClusterFolder restoreFromCopy(MemoryBucket original, MemoryBucket copy) throws IOException {
         new ArchivePlace(first).use(original.spec);

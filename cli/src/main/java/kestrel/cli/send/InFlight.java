@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderField;
@@ -60,7 +59,9 @@ final class InFlight {
 
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
-    private final IntUnaryOperator quoteAssetOf;
+    /** By pair, of those that were listed when the file was read. */
+    private final int[] quoteAssets;
+
     private final List<Entry> entries = new ArrayList<>();
     private final ArrayDeque<Entry> free = new ArrayDeque<>();
     /** The orders and replaces that nothing has superseded yet. */
@@ -79,9 +80,8 @@ final class InFlight {
     private int massCancelsInFlight;
     private long lastSerial;
 
-    /** @param quoteAssetOf for each pair */
-    InFlight(IntUnaryOperator quoteAssetOf) {
-        this.quoteAssetOf = quoteAssetOf;
+    InFlight(int[] quoteAssets) {
+        this.quoteAssets = quoteAssets;
     }
 
     /** A protect that is meant to guard the levels of this request, and that funds has yet to accept. One that repeats the limit in force counts only once it is refused. */
@@ -135,6 +135,11 @@ final class InFlight {
 
     /** The next protect must end the trip before a quote can stand, so it is no mere repeat. */
     void onTripped(long account, int pair, boolean byValue) {
+        if (byValue && pair >= quoteAssets.length) {
+            // Its quote asset is not known, so it may be any of the account's limits.
+            limits.forEach((guard, limit) -> limit.isInForce &= guard.account != account);
+            return;
+        }
         Limit limit = limits.get(new Guard(account, protection(pair, byValue)));
         if (limit != null) {
             limit.isInForce = false;
@@ -256,6 +261,6 @@ final class InFlight {
 
     /** A limit by value belongs to the quote asset, and works beside each pair's own. */
     private long protection(int pair, boolean byValue) {
-        return Long.MIN_VALUE + (byValue ? 2L * quoteAssetOf.applyAsInt(pair) + 1 : 2L * pair);
+        return Long.MIN_VALUE + (byValue ? 2L * quoteAssets[pair] + 1 : 2L * pair);
     }
 }

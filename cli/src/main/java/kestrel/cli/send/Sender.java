@@ -27,6 +27,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
@@ -101,7 +102,7 @@ final class Sender implements Agent {
         this.listing = listing;
         this.spool = spool;
         this.reports = reports;
-        inFlight = new InFlight(pair -> listing.pairs().get(pair).quote());
+        inFlight = new InFlight(listing.pairs().stream().mapToInt(Pair::quote).toArray());
         filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
         gaps = new GapMeter(listing.pairs().size());
         progress = showsProgress ? new Progress("requests sent", spool.rows()) : null;

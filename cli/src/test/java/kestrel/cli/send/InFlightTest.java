@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which refused requests {@code send} may still retry. */
 class InFlightTest {
-    private final InFlight inFlight = new InFlight(pair -> pair / 2);
+    private final InFlight inFlight = new InFlight(new int[] {0, 0, 1, 1});
 
     @Test
     void onlyAnOrdersLatestReplaceIsRetried() {
@@ -104,6 +104,17 @@ class InFlightTest {
 
         inFlight.onTripped(1, 0, false);
         assertThat(inFlight.awaitedProtect(quote(5, 0))).isSameAs(inFlight.get(2));
+    }
+
+    @Test
+    void aLimitByValueMayHaveTrippedOnAPairThatWasListedMeanwhile() {
+        inFlight.add(byValue(1, 0), 0);
+        inFlight.onAccepted(inFlight.get(0));
+
+        inFlight.onTripped(1, 4, true);
+
+        inFlight.add(byValue(2, 0), 0);
+        assertThat(inFlight.awaitedProtect(quote(3, 0))).isSameAs(inFlight.get(1));
     }
 
     private static Request protect(long id, int pair) {

@@ -112,11 +112,12 @@ Again each verdict is that of a model which did not write the change. Tests that
 | `StopLeaseTest`, `MemberDrill`, `FixBudgetTest` | The refusal's reason; the manual's 33 s; no Logon is skipped | Stricter |
 | `PredecessorsTest` | Fewer archives pass, and an opening on the operator's word posts a notice | Stricter. But its helper writes the marks, so it no longer shows that a starting process does |
 | `FixAbsentPartitionTest` | A MassQuote's refused copy gets no second report | As strict: it had required the bug |
-| `WebTradingTest`'s slow reader | Twenty long answers, and not one | **Weaker**: the silence that is allowed now follows an answer's size, where it was always 30 s. That is the cost of a timer that fires on time |
-| The rig `Member` | It stamps by `VenueClock`, as the product does | The same assertions on **milder** input: stamps no longer leap with a wall clock |
+| `WebTradingTest`'s slow reader | Twenty long answers, and not one | **Weaker**: the silence that is allowed now follows an answer's size, where it was always 30 s. That is the cost of a timer that fires on time. `LimitsTest` now pins that rule |
+| The rig `Member` | It stamps by `VenueClock`, as the product does | The same assertions on **milder** input: stamps no longer leap with a wall clock. **Restored** since: the 14 cases of wrong clocks run both ways |
 | Cases of known issues | Deleted with their fixes | Those of a replaced member's archive, a discarded standby's, an absent archive and moved twins now have only unit or simulated tests. The second opening's does not send an order |
-
-Nobody else has read the stricter `replication.pml`, or the extracted set-up in `OldViewTest`, `ActiveVersionTest`, `FixTakeoverTest` and `MemberReplacementTest`.
+| `replication.pml` | The assertion on a replaced machine's word holds at every step | Stricter. The six planted faults that involve a replacement are still caught |
+| `OldViewTest`, `ActiveVersionTest`, `FixTakeoverTest`, `MemberReplacementTest` | Set-up extracted | As strict |
+| `Member`, `Trio`, `ReplacedMachineTest`, `ExampleMakerTest` | The restoration above; a helper | As strict. The new case in `ExampleMakerTest` can pass wrongly if its own request takes 4 s |
 
 The outside recorder's judge was wrong twice. It wants `QuoteStatus` 0 for a quote of which no level stands; a second model agreed that 6 is right.
 And it takes a limit by value to trip at an account's last fill of an uncross. With seed 9103 the first fill, of 306, passed a limit of 300, and the second the pair's protection, so the venue's order of the two pulls was right.

@@ -36,15 +36,12 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 | Part | Suspicion |
 |---|---|
-| Restores | A second restore from a backup in the archive only warns of records that are still in the first venue's bucket. **Two venues may pay** if `restore --drill` is killed just before it marks the drill, if a late notice of a venue that opened on the operator's word misses an earlier heir, or after a restore from a copy of a bucket, which never tries the original. A bucket's endpoint that is changed back stays given up |
-| The standby | A rerun may say that nothing was done, and then act (two stagings failed). Its ledger's gaps are compared by size, and not by place |
-| Archives | Storage that was never mounted cannot be told from a host's own folder. `standby init` beside a stale shard's folder may raise `archive_damaged` |
-| Funds members | A successor in a later partition may stop as replaced, if its move is not logged and it hears partition 0 first. An aborted split's copy that has also lost its snapshots may wait until its folder is emptied. A fetched snapshot is checked by its partition and stamp, and not by descent |
-| `audit` | It passes another partition's trades for 2 s after a change of fees, and after a halt that lies before the stretch that it replays |
+| Restores | A late notice does not tell an earlier restored venue's witness. The signature of a later one that was abandoned may hold up late notices to earlier ones. After a bucket's change of region, the original may be tried in the old one. `kestrel archive` goes on naming an old archive as needed if that has expired an index or checkpoints before they were copied (seen once) |
+| Archives | Storage that was never mounted cannot be told from a host's own folder. A shard's record of orders that is lost while its checkpoints survive raises no alarm, if no backup of 0.6.0 exists. At the upgrade, a standby's host that runs only gateways is refused if it starts first, with the wrong advice to delete `visits/` (seen once) |
+| Funds members | `up` for a standby's moved member had not returned after 50 s, with the live site dead (seen once) |
 | Memory | No limit counts funds' `PartFills`, which matters only with every table full at once ([figures](bugs/backlog-beside-full-books.md)) |
-| Quotes | One that is 20 ms late in line can end as `short_lock` if a trip races it. In `send`, a quote behind a refused repeat of a limit can be rejected as `protection_tripped` |
-| FIX | A refused Logon can still displace the holder in a race for a key's last connection |
-| Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected |
+| FIX | Names that another API's replaces or `PossDup` replaces add are not checked against a session's room. With little memory, a session that had cancelled everything was refused an order 2 s later (seen once) |
+| Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected. As the transfer lane goes, a gateway can close its market feeds as cut off, since it judges by answers up to 1 s old (seen twice) |
 | Splits | The Java library of `a553feb1` does not make a freeze wait for the new partition |
 
 ## Testers' leads that nobody has followed
@@ -53,11 +50,14 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 
 ## Explained, and not fixed
 
-Four cases have no possible fix, since nothing that the venue can see tells them from a sound one:
+Five cases have no possible fix, since nothing that the venue can see tells them from a sound one:
 
-- A venue that is restored on a clone of a whole machine which kept its name, or is opened `--without-notice` and never reaches the old archive, [can pay beside the old one](fencing-an-old-history.md).
+- A venue that is restored on a clone of a whole machine which kept its name, or is opened `--without-notice` and never reaches the old archive or [an earlier restored venue's](bugs/late-notice-missed-an-earlier-heir.md), [can pay beside the old one](fencing-an-old-history.md).
 - The lease of two members [stretches](bugs/late-commits-and-two-clocks-stretch-the-pairs-lease.md) if both their clocks are set back and both have just started, on an old disk and a replaced machine.
+- A clock that goes wrong by under a second while two members are down, and the third is out, [moves their time](bugs/slightly-fast-clock-moves-the-time-of-two-members.md) if it is the later one.
 - A gateway that is cut off cannot learn of a revocation, so [its console](bugs/standbys-console-keeps-a-revoked-key.md) still shows that key which processes run.
+
+Before the stretch that it replays, `audit` [passes another partition's trades](bugs/audit-excused-old-fees-in-another-partition.md) for 2 s after a halt or freeze, since the ledger does not say when that partition heard.
 
 A funds member that also holds 3 million open orders took 6.5 s to restart at the worst moment, since [replay has one thread](restart-cost.md#figures).
 

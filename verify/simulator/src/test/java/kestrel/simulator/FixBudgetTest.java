@@ -85,8 +85,6 @@ class FixBudgetTest extends FixScene {
     void aSessionTakesNoMoreOrdersThanItCanReportTheEndsOf() {
         int placed = 0;
         for (int batch = 0; batch < BATCHES; batch++) {
-            // The batches could outrun the trimming of the log, and an order would then be refused as disk_full.
-            await(() -> leader().vital(Vital.DISK_USED_BYTES) < BUDGET_BYTES / 2);
             for (int i = 0; i < BATCH; i++) {
                 ann.send(buy("%048d".formatted(nextId++).replace('0', 'x'), 1, 1, 1));
             }

@@ -6,7 +6,7 @@ Found by a model tester that had not written the code, on real processes.
 
 **Cause.** With no leader it added only the successor to the file, which then had one member of three.
 
-**Fix.** A file that lacks the member takes all the processes that the funds log names, as it does when there is a leader.
+**Fix.** A file that lacks the member takes the processes that it lacks from the funds log.
 
 **Test.** `LostMemberTest.aMemberOfAPartitionThatTheClusterFileLacksIsReplacedWithNoLeader`.
 

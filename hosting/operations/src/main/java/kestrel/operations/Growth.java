@@ -189,9 +189,7 @@ public final class Growth {
     private ProcessSpec enrol(ProcessSpec process) {
         boolean awaited = LostMember.isAwaited(site, process);
         // This folder may lack processes that were added on another host, which only a live member can tell.
-        // With no leader the file may be the newer, unless it lacks this very member, and so its whole group.
-        List<ProcessSpec> known =
-                awaited && site.folder.names().contains(process.name()) ? List.of() : site.processes();
+        List<ProcessSpec> known = awaited ? missingWith(process) : site.processes();
         List<ProcessSpec> members = FolderEdits.with(
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {
@@ -226,6 +224,19 @@ public final class Growth {
                             process.name() + " does not answer"));
         }
         return process;
+    }
+
+    /**
+     * What a cluster file that lacks this member, and so its whole group, must take from the funds log. The addresses that it has
+     * stay, since with no leader they may be moves that are not logged yet.
+     */
+    private List<ProcessSpec> missingWith(ProcessSpec member) {
+        List<String> filed = site.folder.names();
+        return filed.contains(member.name())
+                ? List.of()
+                : site.processes().stream()
+                        .filter(process -> !filed.contains(process.name()))
+                        .toList();
     }
 
     /** One round, in which no lane moves twice. */

@@ -161,6 +161,40 @@ class LostMemberTest {
     }
 
     @Test
+    void aSecondReplacementFromAnOlderFileKeepsTheFirstWhichIsNotLoggedYet(@TempDir Path otherHost) throws IOException {
+        try (TestCluster cluster = new TestCluster(dir, "--tls", "--set=mark_out_ms=600000")) {
+            cluster.upAndFund();
+            cluster.succeed("ready-to-stop", LOST);
+            cluster.handle.processes().kill(List.of(LOST));
+            ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
+            cluster.succeed("process replace", LOST, "--host=127.0.0.2");
+            Files.copy(dir.resolve("cluster.toml"), otherHost.resolve("cluster.toml"));
+            Files.createSymbolicLink(otherHost.resolve("credentials"), dir.resolve("credentials"));
+            cluster.succeed("partition add");
+            List<String> lost = List.of(LOST, "funds-3");
+            List<String> survivors = List.of("funds-0", "funds-1", "funds-4", "funds-5");
+            try (TestCluster grown = new TestCluster(ClusterFolder.open(dir))) {
+                grown.handle
+                        .processes()
+                        .kill(Stream.concat(lost.stream(), survivors.stream()).toList());
+                grown.handle.processes().start(survivors);
+                TestCluster.await(() -> grown.handle.status(survivors, Duration.ofSeconds(1)).stream()
+                        .allMatch(state -> state.status() != null));
+
+                for (String name : lost) {
+                    Invocation.of("process", "replace", name, "--dir=" + otherHost, "--host=0.0.0.0")
+                            .output();
+                }
+
+                ClusterFolder older = ClusterFolder.open(otherHost);
+                assertThat(lost.stream()
+                                .map(name -> older.member(name).address().host()))
+                        .containsOnly("0.0.0.0");
+            }
+        }
+    }
+
+    @Test
     void theOnlyGatewayCanBeReplaced() {
         try (TestCluster cluster = new TestCluster(dir)) {
             cluster.upAndFund();

@@ -153,7 +153,7 @@ public final class ArchivePlace {
 
     /** A drill makes none, since its heir would end only the drill, and open beside the real venue. */
     ArchiveMark markOf(ProcessSpec process) {
-        return process.role() != Role.FUNDS || DrillMark.mayBeDrill(cluster)
+        return process.role() != Role.FUNDS || DrillMark.isSet(cluster)
                 ? ArchiveMark.NONE
                 : new MarkKeeper(
                         cluster,

@@ -25,8 +25,11 @@ public final class DrillMark {
 
     /** Earlier releases marked no drill, but a restored folder that has no notes of its predecessors has ended none. */
     static boolean mayBeDrill(ClusterFolder folder) {
-        return Files.exists(fileIn(folder))
-                || (folder.file().history() != History.UNKNOWN && !new Predecessors(folder).wereNoted());
+        return isSet(folder) || (folder.file().history() != History.UNKNOWN && !new Predecessors(folder).wereNoted());
+    }
+
+    static boolean isSet(ClusterFolder folder) {
+        return Files.exists(fileIn(folder));
     }
 
     /** A standby's file names no history, so the mark that it inherits is not its own, or is that of an earlier standby. */
@@ -40,7 +43,7 @@ public final class DrillMark {
     /** Storage that is mounted later hides what the restore wrote. */
     public static void keepInArchive(ClusterFolder folder) {
         Path archive = folder.archiveDir();
-        if (Files.exists(fileIn(folder)) && !isIn(archive)) {
+        if (isSet(folder) && !isIn(archive)) {
             FolderDisk disk = new FolderDisk(archive);
             disk.create(IN_ARCHIVE).close();
             disk.syncFolder("");

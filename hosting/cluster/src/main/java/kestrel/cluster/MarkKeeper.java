@@ -84,7 +84,8 @@ final class MarkKeeper implements ArchiveMark {
         if (!archive.disk.canChangeFiles() && draft(whereabouts, sites).equals(written)) {
             return Finding.NOTHING;
         }
-        List<WatchMark> own = archive.marks(file.id(), Watcher.of(file)).stream()
+        List<WatchMark> all = archive.marks(file.id(), Watcher.of(file));
+        List<WatchMark> own = all.stream()
                 .filter(mark ->
                         mark.member().equals(member.name()) && mark.address().equals(member.address()))
                 .toList();
@@ -93,6 +94,10 @@ final class MarkKeeper implements ArchiveMark {
             if (!found.equals(Finding.NOTHING)) {
                 return found;
             }
+        }
+        // A real venue's host may lack the notes too. No drill has a mark, so one that another member made settles it.
+        if (all.isEmpty() && DrillMark.mayBeDrill(cluster)) {
+            return Finding.NOTHING;
         }
         try {
             owner.claim();

@@ -334,9 +334,11 @@ public final class Predecessors implements OldArchives {
         return archives.stream().map(WatchedArchive::in).toList();
     }
 
+    /** Its own standby may have taken an old archive's place, and any notice ends a standby. */
     private List<WatchedArchive> ofThisVenue(List<WatchedArchive> archives) {
         return archives.stream()
-                .filter(archive -> archive.isOf(cluster.file().id()))
+                .filter(archive ->
+                        archive.isOf(cluster.file().id()) && !StandbyFolder.isStandbysArchive(archive, cluster))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package kestrel.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +13,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
@@ -88,6 +90,27 @@ public final class StandbyFolder {
             throw new CommandException(old + " is not the folder of the site that " + promoted.path() + " followed");
         }
         return found;
+    }
+
+    /** Whether an archive is shown to be that of a live site's own standby, promoted or not. It takes a folder of that standby in reach. */
+    static boolean isStandbysArchive(WatchedArchive archive, ClusterFolder live) {
+        return ArchiveOwner.isOfAnotherSite(archive.disk, 0)
+                && archive.homes(live.file().id()).anyMatch(home -> isStandbyThatOwns(home, archive, live));
+    }
+
+    private static boolean isStandbyThatOwns(Path home, WatchedArchive archive, ClusterFolder live) {
+        ArchiveOwner owner;
+        try {
+            ClusterFolder found = new ClusterFolder(home, ClusterFile.read(home.resolve(ClusterFolder.CLUSTER_FILE)));
+            if (!tookOverFrom(found, live)) {
+                return false;
+            }
+            owner = new ArchiveOwner(found, archive.disk);
+        } catch (CommandException | ConfigurationException | UncheckedIOException _) {
+            return false;
+        }
+        // An older site may have had the same folder.
+        return owner.isMarked();
     }
 
     /** {@code fill} writes the data. If it fails, nothing of the standby is left. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
@@ -108,14 +109,24 @@ final class WatchedArchive {
     /** Those that have not been taken back. */
     List<WatchMark> marks(long clusterId, Watcher cluster) {
         List<String> names = disk.listAfresh(FOLDER);
-        return names.stream()
-                .filter(name ->
-                        name.startsWith(prefix(clusterId, cluster)) && !name.contains(".") && !names.contains(LEFT))
-                .map(name -> RecordFile.read(folder(clusterId), name))
-                .filter(Objects::nonNull)
-                .map(WatchMark::read)
+        return read(names.contains(LEFT) ? List.of() : names, clusterId, prefix(clusterId, cluster))
                 .filter(mark -> !names.contains(givenUp(mark.spot())))
                 .toList();
+    }
+
+    /** The folders of a venue's members that have marked it, each as its own machine names it. */
+    Stream<Path> homes(long clusterId) {
+        return read(disk.listAfresh(FOLDER), clusterId, prefix(clusterId))
+                .map(mark -> Path.of(mark.home()))
+                .distinct();
+    }
+
+    private Stream<WatchMark> read(List<String> names, long clusterId, String prefix) {
+        return names.stream()
+                .filter(name -> name.startsWith(prefix) && !name.contains("."))
+                .map(name -> RecordFile.read(folder(clusterId), name))
+                .filter(Objects::nonNull)
+                .map(WatchMark::read);
     }
 
     void add(ClusterFile cluster, WatchMark mark) {

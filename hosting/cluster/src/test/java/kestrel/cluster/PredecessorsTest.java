@@ -470,12 +470,31 @@ class PredecessorsTest {
         ClusterFolder heir = restore(drill, ALONE, true);
 
         assertThat(post(heir).failure()).contains("drill");
-        assertThat(DrillMark.fileIn(standbyOf(drill, "standby"))).exists();
+        ClusterFolder standby = standbyOf(drill, "standby");
+        assertThat(DrillMark.fileIn(standby)).exists();
 
         // The runbook's step for a real venue that release 0.5.0 restored.
         Files.writeString(Files.createDirectory(notes).resolve("own.folder"), "archive\n");
         run(drill, Role.FUNDS);
         assertThat(post(heir).failure()).isEmpty();
+
+        Files.delete(standby.path().resolve("credentials/drill--1"));
+        Files.delete(standby.path().resolve("archive/drill"));
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        run(standby, Role.FUNDS);
+        var _ = keep(standby, "funds-0", Whereabouts.NONE, promoted.sites());
+        assertThat(post(restore(standby, promoted, true)).failure()).isEmpty();
+    }
+
+    @Test
+    void aMemberWhoseHostHasNoNotesMarksTheArchiveOnceAnotherMemberHas() throws IOException {
+        ClusterFolder real = restore(first, ALONE, false);
+        run(real, "funds-0");
+        ClusterFolder.deleteTree(real.path().resolve("credentials/predecessors"));
+        run(real, "funds-1");
+        run(real, "funds-2");
+
+        assertThat(post(restore(real, ALONE, true)).failure()).isEmpty();
     }
 
     @Test
@@ -605,6 +624,41 @@ class PredecessorsTest {
         owed.debts().forEach(Debt::pay);
 
         assertThat(noticeFor(first)).hasValue(heir.file().history());
+    }
+
+    @Test
+    void anOpenVenueSparesItsOwnStandbyAtAnOldArchivesPathAndStillOwesThatArchive() throws IOException {
+        ClusterFolder vouched = restore(first, ALONE, false);
+        Path away = Files.move(first.path(), files.resolve("away"));
+        ClusterFolder standby = standbyOf(vouched, "first");
+
+        assertThat(pay(vouched)).containsOnly(Outcome.OWED);
+        new Predecessors(vouched).sign();
+        assertThat(noticeFor(standby)).isEmpty();
+
+        ClusterFolder.deleteTree(standby.path());
+        Files.move(away, first.path());
+        assertThat(pay(vouched)).contains(Outcome.PAID);
+        assertThat(noticeFor(first)).hasValue(vouched.file().history());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kept", "deleted", "taken"})
+    void anOpenVenueStillEndsTheOldClustersStandby(String itsFolder) throws IOException {
+        ClusterFolder old = standby("standby");
+        Path storage = Files.move(old.archiveDir(), files.resolve("storage"));
+        ClusterFolder vouched = restore(first, ALONE, false, storage);
+        if (!itsFolder.equals("kept")) {
+            ClusterFolder.deleteTree(old.path());
+        }
+        if (itsFolder.equals("taken")) {
+            standbyOf(vouched, "standby");
+        }
+
+        pay(vouched);
+
+        assertThat(new EndNotices(new FolderDisk(storage)).afresh())
+                .containsExactly(vouched.file().history());
     }
 
     /** The first cluster archives in the original, which is copied and then goes away. */

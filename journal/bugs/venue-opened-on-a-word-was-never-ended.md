@@ -8,7 +8,7 @@
 
 **Fix.** Its members go on trying every old archive, also those that `restore` did not reach (`LateNotices`). In one that comes back they sign, and post the old cluster's notice. Until then they heed a later history's notice there as in their own, so a venue that was stopped meanwhile does not start. They write only where this venue's marks are, since another may have taken the path.
 
-**What no fix can close.** If the archive comes back only where the first venue cannot reach it, the two share nothing, and the second restore sees exactly what a first would. Refusing it would refuse every restore. The same holds once the first venue has moved to a standby, whose hosts never had those archives. That is what the operator vouches for.
+**What no fix can close.** If the archive comes back only where the first venue cannot reach it, the two share nothing, and the second restore sees exactly what a first would. Refusing it would refuse every restore. That is what the operator vouches for. A standby that takes the first venue over [does not try those archives at all](promoted-standby-forgets-an-archive-that-is-still-owed.md).
 
 **Cost.** `--without-notice` now ends an old cluster that can be told. While an old archive hangs, a member's start takes up to 10 s longer.
 

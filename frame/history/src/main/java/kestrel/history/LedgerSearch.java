@@ -79,12 +79,14 @@ final class LedgerSearch {
             findTradeAfter(gap);
             return;
         }
-        boolean beginsLater = search.fromStamp() > 0 && search.topic() != Search.Topic.STATEMENT;
-        long next = beginsLater ? ledger.seek(gap.position, search.fromStamp() - 1) : gap.position;
-        if (next <= gap.position) {
+        if (search.fromStamp() <= 0 || search.topic() == Search.Topic.STATEMENT) {
             throw gap;
         }
-        position = next;
+        long next = ledger.after(gap);
+        if (ledger.at(next, PROBE_BYTES).stamp() >= search.fromStamp()) {
+            throw gap;
+        }
+        position = ledger.seek(next, search.fromStamp() - 1);
     }
 
     /** In one page, since a later one would not know of the gap, and could deny a trade that lay in it. */

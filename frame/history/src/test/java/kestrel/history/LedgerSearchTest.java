@@ -206,6 +206,25 @@ class LedgerSearchTest {
         }
     }
 
+    @Test
+    void filesThatAreThereAndUnreadableAreAGapToo() {
+        writeLedger(1);
+        Folder folder = new Folder(disk, "ledger1", 7);
+        List<Long> starts = List.copyOf(new Segments(folder).starts());
+        int firstSound = starts.size() - 2;
+        long afterGap = files.at(starts.get(firstSound), LogFiles.BULK_BYTES).stamp() + 1;
+        for (long start : starts.subList(1, firstSound)) {
+            disk.delete(folder.numbered(start, ".segment"));
+            disk.create(folder.numbered(start, ".segment")).close();
+        }
+        files.open(new Segments(new Folder(disk, "trimmed", 7)), () -> new Segments(folder), files.end());
+
+        require(Search.of(Search.Topic.ACCOUNT, BUSY, 0).between(afterGap, Long.MAX_VALUE));
+        assertThatThrownBy(
+                        () -> require(Search.of(Search.Topic.ACCOUNT, BUSY, 0).between(afterGap - 1, Long.MAX_VALUE)))
+                .isInstanceOf(LogFiles.Unreadable.class);
+    }
+
     private int reversalsFrom(long stamp) {
         return (int) written.stream()
                 .filter(record ->

@@ -76,6 +76,9 @@ final class VenueClock {
     /** Whether the time was set by this wall clock, on answers too slow to show that it is not ahead. No other member takes it then. */
     private boolean mayBeAhead;
 
+    /** Whether the skews chose the guess, on a prompt answer. It then stands while either clock still shows it. */
+    private boolean chosenBySkews;
+
     /**
      * @param loggedMicros the time of the log's last entry, as far as this member knows it
      * @param skewMicros how far this wall clock was ahead of the venue's time, when a member was last out
@@ -221,19 +224,19 @@ final class VenueClock {
         long ownSkew = Math.abs(skewMicros.getAsLong());
         long theirSkew = Math.abs(peer.skewMicros);
         boolean far = peer.distanceTo(own) > LARGE_MICROS;
+        boolean sharp = peer.most - peer.least <= SMALL_MICROS;
+        chosenBySkews &= Math.min(Math.abs(own - offset), peer.distanceTo(offset)) <= SMALL_MICROS;
         if (ownSkew != theirSkew && unexplained <= LARGE_MICROS && unexplained < Math.abs(expected - own)) {
             offset = ownSkew < theirSkew ? own : Math.clamp(expected, peer.least, peer.most);
-        } else if (far) {
+            chosenBySkews = sharp;
+        } else if (!chosenBySkews) {
             long logged = loggedMicros.getAsLong() - nowNanos / 1000;
-            offset = Math.abs(own - logged) <= Math.abs(peer.least - logged) ? own : peer.least;
-        } else {
-            offset = Math.max(own, peer.least);
+            long nearer = Math.abs(own - logged) <= Math.abs(peer.least - logged) ? own : peer.least;
+            offset = far ? nearer : Math.max(own, peer.least);
         }
         laterGuess = far ? Math.max(offset, Math.max(own, peer.least)) : offset;
         // A guess is made again at each answer, and so would follow a clock that moves from now on.
-        boolean settled = !far
-                && peer.most - peer.least <= SMALL_MICROS
-                && Math.min(unexplained, peer.distanceTo(own)) <= SMALL_MICROS;
+        boolean settled = !far && sharp && Math.min(unexplained, peer.distanceTo(own)) <= SMALL_MICROS;
         footing = settled ? Footing.AGREED : Footing.GUESSED;
     }
 

@@ -277,6 +277,35 @@ class VenueClockTest {
         expectError(Duration.ZERO, 10, "a", "b");
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000,-3000", "3000,800", "-3000,800", "-3000,-1500", "3000,0"})
+    void twoMembersThatPassedOverAClockDoNotFollowItWhenItIsSet(long errorMillis, long newErrorMillis) {
+        loggedMicros = world.trueWallMicros() - 2_000_000;
+        world.host("a").jumpWallClock(Duration.ofMillis(errorMillis));
+        skewMicros.put("a", errorMillis * 1000);
+        start("a", "b");
+
+        world.host("a").jumpWallClock(Duration.ofMillis(newErrorMillis - errorMillis));
+
+        expectError(Duration.ZERO, 10, "a", "b");
+    }
+
+    /** The skews that members write while they go by a guess only repeat that guess. */
+    @Test
+    void aWrongGuessStaysInDoubtUntilItsClockIsSet() {
+        loggedMicros = world.trueWallMicros() - 15_000_000;
+        world.host("a").jumpWallClock(Duration.ofSeconds(-20));
+        start("a", "b");
+        skewMicros.put("b", 20_000_000L);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(clocks.values()).allMatch(clock -> clock.doubtMicros() > 19_000_000);
+
+        world.host("a").jumpWallClock(Duration.ofSeconds(20));
+        world.runFor(Duration.ofSeconds(1));
+
+        expectError(Duration.ZERO, 10, "a", "b");
+    }
+
     @Test
     void aSmallSkewDoesNotExplainALargeDifference() {
         loggedMicros = world.trueWallMicros();

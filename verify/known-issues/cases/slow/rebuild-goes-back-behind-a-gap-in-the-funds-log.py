@@ -1,8 +1,8 @@
 """`shard rebuild` passes over the newest backup for an older snapshot, from which the archived funds log has a gap, and stalls there.
 
 One old file of the archived funds log is damaged, and a new backup is taken, from which the log is whole. Both twins of the shards are lost
-within `resume_grace_ms` of that backup. The rebuild must bring the shards back, at least when that backup is named. In the control they
-are lost 40 s later.
+within `resume_grace_ms` of that backup. The members have not yet found the gap. The first run of the rebuild must bring the shards back.
+In the control they are lost 40 s later.
 """
 from archived_venue import *
 
@@ -30,10 +30,6 @@ with scratch() as tmp:
     venue.run("up", check=False, limit=30)
     if damaged.read_bytes() != bytes_then:
         verdict(2, "could not stage the case: the file was mended")
-    said = []
-    for more in [], ["--from", max((venue.dir / "archive/backups").iterdir())]:
-        done = subprocess.run(["timeout", "20", KESTREL, "shard", "rebuild", "--dir", venue.dir, *more], capture_output=True, text=True)
-        said += [line for line in done.stderr.splitlines() if line.startswith("rebuilding shard")] + [f"exit code {done.returncode}"]
-        if done.returncode == 0:
-            break
+    done = subprocess.run(["timeout", "20", KESTREL, "shard", "rebuild", "--dir", venue.dir], capture_output=True, text=True)
+    said = [line for line in done.stderr.splitlines() if line.startswith("rebuilding shard")] + [f"exit code {done.returncode}"]
     verdict(int(done.returncode != 0), f"expected the shards to be rebuilt; got {said}")

@@ -14,6 +14,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.Progress;
 import kestrel.history.Checkpoints;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.log.SnapshotFile;
@@ -21,6 +22,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.Inventory;
 import kestrel.pipeline.Rebuilds;
+import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
@@ -187,16 +189,20 @@ final class OldSnapshots {
         return survey.holders().keySet().stream().filter(ServiceNames::isFunds).allMatch(service -> {
             List<Survey.Copy> members = survey.copies(service);
             return members.stream().anyMatch(member -> {
+                Cursor from = wiring.inputCursor(
+                        lane, header, wiring.spec().process(member.process()).partition());
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
-                wiring.inputCursor(
-                                lane,
-                                header,
-                                wiring.spec().process(member.process()).partition())
-                        .write(question);
-                return site.remote
-                        .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
-                        .orElse(false);
+                from.write(question);
+                return !hasGapAfter(member.status(), from)
+                        && site.remote
+                                .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
+                                .orElse(false);
             });
         });
+    }
+
+    /** A replay would stop there. A member knows of a gap once it has scrubbed the place, or a read has failed. */
+    private static boolean hasGapAfter(ServiceStatus member, Cursor from) {
+        return member.lost().stream().anyMatch(hole -> hole.end() > from.position() && hole.start() < member.start());
     }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class LostShardTest {
     private static final List<String> TWINS = List.of("matching-0", "matching-1");
+    private static final List<String> MEMBERS = List.of("funds-0", "funds-1", "funds-2");
 
     @Test
     void withBothTwinsLostEachCommandNamesTheCause(@TempDir Path dir) {
@@ -162,6 +163,60 @@ class LostShardTest {
         }
     }
 
+    @Test
+    void aRebuildDoesNotGoBackBehindAGapInTheFundsLog(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = new TestCluster(
+                dir,
+                "--set=segment_bytes=4096",
+                "--set=funds_segment_bytes=4096",
+                "--set=resume_grace_ms=0",
+                "--set=snapshot_interval_ms=300",
+                "--set=scrub_interval_ms=1000",
+                "--set=backup_interval_ms=0")) {
+            cluster.upAndFund();
+            awaitCheckpoints(cluster);
+            cluster.trade(500);
+            long damaged = tradeUntilTrimmedPastTheEnd(cluster);
+            Path archive = cluster.folder.archiveDir();
+            Folder funds = new Folder(FolderDisk.readOnly(archive), "funds-0", 0);
+            long file = funds.numbers(".segment").stream()
+                    .filter(start -> start <= damaged)
+                    .toList()
+                    .getLast();
+            Files.writeString(archive.resolve(funds.numbered(file, ".segment")), "bad");
+            TestCluster.await(() -> MEMBERS.stream()
+                    .noneMatch(member -> cluster.logOf(member, "funds-0").lost().isEmpty()));
+            cluster.succeed("backup");
+            String orders = cluster.succeed("orders");
+            loseTwins(cluster);
+            // Only the checkpoint would now leave this record whole.
+            Folder trailing = new Folder(FolderDisk.readOnly(archive), "shard-1", 0);
+            for (long start : trailing.numbers(".segment")) {
+                if (start > 0) {
+                    Files.delete(archive.resolve(trailing.numbered(start, ".segment")));
+                }
+            }
+            cluster.handle.processes().start(TWINS);
+
+            Invocation rebuild = cluster.run("shard rebuild");
+
+            assertThat(rebuild.err()).contains("rebuilding shard-1 from backups/");
+            assertThat(rebuild.code()).as(rebuild.err()).isZero();
+            assertThat(cluster.succeed("orders")).isEqualTo(orders);
+            cluster.trade(100);
+        }
+    }
+
+    /** Returns a position that only the archive has. */
+    private static long tradeUntilTrimmedPastTheEnd(TestCluster cluster) {
+        long end = cluster.logOf("funds-0", "funds-0").end();
+        while (MEMBERS.stream()
+                .anyMatch(member -> cluster.logOf(member, "funds-0").start() <= end + 16 * 4096)) {
+            cluster.trade(500);
+        }
+        return end;
+    }
+
     private static void awaitCheckpoints(TestCluster cluster) {
         TestCluster.await(() -> Stream.of("shard-0", "shard-1", "transfers")
                 .allMatch(lane -> FolderDisk.readOnly(cluster.folder.archiveDir()).list("checkpoints/" + lane).stream()
@@ -169,7 +224,7 @@ class LostShardTest {
     }
 
     private static void tradeUntilTrimmed(TestCluster cluster) {
-        while (Stream.of("funds-0", "funds-1", "funds-2")
+        while (MEMBERS.stream()
                 .anyMatch(member -> cluster.logOf(member, "funds-0").start() == 0)) {
             cluster.trade(500);
         }

@@ -10,7 +10,7 @@
 
 **Not taken.** Keeping the room for a replace with every order. A session would hold a third fewer than the manual says.
 
-**Not checked**, as for new orders: a copy with `PossDupFlag`. Nor can a session refuse the labels that another API's replaces give its orders.
+**Not checked**, as for new orders: a copy with `PossDupFlag`. Another API's labels are [a bug of their own](another-apis-labels-outgrew-a-fix-sessions-room.md).
 
 **Test.** `FixBudgetTest.norDoesItRenameMoreOfThem`.
 

@@ -198,7 +198,7 @@ final class Executions {
         // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
         boolean renames = cause != null && amends && (own || dropCopy || cause.action == Action.REPLACE);
         String given = cause != null && renames ? cause.options.label() : "";
-        boolean takesName = !given.isEmpty() && (own || dropCopy || orders.mayBeCalled(account, id, given));
+        boolean takesName = !given.isEmpty() && (own || dropCopy || mayTakeLabel(account, id, given));
         String label = takesName ? given : state.label();
         String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();
         OrderState named = labelled(state, label);
@@ -230,6 +230,15 @@ final class Executions {
         if (cause != null && position != NO_REPORT) {
             lastReport = position;
         }
+    }
+
+    /**
+     * Another's replace cannot be refused, but an order can do without its label. The replace's first event settles that. A table that
+     * is not exact goes by the shards' labels in any case.
+     */
+    private boolean mayTakeLabel(long account, long id, String label) {
+        return orders.mayBeCalled(account, id, label)
+                && (store.tableState() != TableState.EXACT || (!announced && orders.hasRoomToRename(account, id)));
     }
 
     private void announceReplace(Report event, Request replace, Side side, OrderState after, String before) {

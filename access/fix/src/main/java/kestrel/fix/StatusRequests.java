@@ -376,13 +376,20 @@ final class StatusRequests {
         }
     }
 
-    /** An order is not listed under a name that the session has for another. */
+    /** An order is not listed under a name that the session has for another, nor its own under one that it had no room for. */
     private String nameOf(OpenOrder order) {
         String label = order.state().label();
-        if (logon.isDropCopy() || store.orders.mayBeCalled(order.account(), order.clientOrderId(), label)) {
+        long account = order.account();
+        long id = order.clientOrderId();
+        int row = store.orders.find(account, id, order.pair());
+        boolean isUntaken = row != NONE
+                && !order.level()
+                && !label.isEmpty()
+                && store.tableState() == TableState.EXACT
+                && store.orders.resolve(account, store.orders.idOf(account, label)) != id;
+        if (logon.isDropCopy() || (!isUntaken && store.orders.mayBeCalled(account, id, label))) {
             return label;
         }
-        int row = store.orders.find(order.account(), order.clientOrderId(), order.pair());
         return row == NONE ? "" : store.orders.nameOf(row);
     }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -14,6 +15,7 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Tag;
@@ -120,6 +122,42 @@ class FixBudgetTest extends FixScene {
     }
 
     @Test
+    void norDoesItTakeMoreLabelsFromAnotherApi() {
+        List<String> placed = fill(ann, 1, () -> Long.toString(nextId++));
+        List<String> names = new ArrayList<>();
+        for (String id : placed) {
+            fromDesk(new Request()
+                    .replace(1, nextId++, 0, Long.parseLong(id), 2, 1)
+                    .with(RequestOptions.NONE.withLabel("r".repeat(34) + id)));
+            ann.sync().forEach(report -> names.add(report.getOrDefault(11, "")));
+        }
+        assertThat(names).hasSameSizeAs(placed);
+
+        assertThat(ann.send(massCancel("all")).sync())
+                .filteredOn(each -> ScriptedFirm.has(each, "150=4"))
+                .extracting(each -> each.get(11))
+                .containsExactlyInAnyOrderElementsOf(names);
+    }
+
+    @Test
+    void anOrderWhoseLabelFoundNoRoomIsListedUnderItsOwnName() {
+        List<String> placed = fill(ann, 1, () -> Long.toString(nextId++));
+        int kept = -1;
+        for (int i = 0; kept < 0; i++) {
+            String id = placed.get(i);
+            fromDesk(new Request()
+                    .replace(1, nextId++, 0, Long.parseLong(id), 2, 1)
+                    .with(RequestOptions.NONE.withLabel("desk-" + id)));
+            kept = ScriptedFirm.has(ann.sync().getFirst(), "150=5|11=" + id) ? i : -1;
+        }
+        String id = placed.remove(kept);
+        placed.forEach(other -> ann.send(cancel("c" + nextId++, other, 1)).sync());
+
+        ann.send("35=AF|584=all|585=7|1=1").expectOnly("44=2|11=" + id);
+        ann.send(cancel("last", id, 1)).expectOnly("150=4|41=" + id);
+    }
+
+    @Test
     void laterSessionsOfItsKeyLeaveItThatRoom() {
         List<String> placed = fill(ann, 1);
         int sessions = 0;
@@ -155,12 +193,16 @@ class FixBudgetTest extends FixScene {
         }
     }
 
-    /** Returns the orders that rest once one has been turned down. */
     private List<String> fill(ScriptedFirm firm, long account) {
+        return fill(firm, account, () -> "%048d".formatted(nextId++).replace('0', 'x'));
+    }
+
+    /** Returns the orders that rest once one has been turned down. */
+    private List<String> fill(ScriptedFirm firm, long account, Supplier<String> ids) {
         List<String> placed = new ArrayList<>();
         for (int sent = 0; sent == placed.size(); ) {
             for (int i = 0; i < 20; i++, sent++) {
-                firm.send(buy("%048d".formatted(nextId++).replace('0', 'x'), account, 1, 1));
+                firm.send(buy(ids.get(), account, 1, 1));
             }
             firm.sync().stream()
                     .filter(each -> ScriptedFirm.has(each, "150=0"))

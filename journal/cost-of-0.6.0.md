@@ -55,6 +55,40 @@ Each round ran the three commands below. Other tenants kept the cores waiting fo
 The fixes cost nothing that shows in plain traffic or in the recovery. A leader's kill may cost more: the median gap went from 23 to 30 ms, and that run's p99 from 4.4 to 5.3 ms.
 Both medians lie above the range of `a553feb1`, but the ranges overlap, and three runs do not settle it. The recovery of both commits is slower than the 4.6 s of the one run in 0.4.0's figures, which was not repeated here.
 
+### A high rate, and snapshots
+
+The same commits alternately, on another such machine, also a Zen 3. Every run passed, with no refusal or violation. No higher rate was tried.
+The third `snapshot-stall` of `a553feb1` was left out for lack of time. Other tenants kept the cores waiting for 68, 11 and 1 s in the rounds of `a553feb1`, and for 15, 11 and 7 s in those of 0.6.0.
+
+| | `a553feb1` | 0.6.0 |
+|---|---|---|
+| **`bench --workload steady --ramp --check-later --rate 800000 --seconds 60`** | | |
+| Seed | 330378217, 160534228, 36729325 | 549504462, 490395057, 845538889 |
+| Answered a second | 800,137; 799,840; 799,857 | 800,041; 799,880; 799,950 |
+| Result p50, ms | 1.81, 1.57, 1.51 | 1.61, 1.41, 1.50 |
+| p99, ms | 6.9, 4.4, 3.7 | 3.9, 3.4, 3.6 |
+| p99.9, ms | 12.7, 13.5, 8.1 | 6.7, 6.4, 6.6 |
+| Longest gap, ms | 22.3, 43.1, 28.9 | 17.0, 18.3, 18.8 |
+| **`chaos snapshot-stall`** | | |
+| Seed | 987669087, 702286659 | 509879176, 494366120, 805838441 |
+| Answered a second | 299,974; 300,095 | 299,955; 299,912; 300,022 |
+| Result p50, ms | 2.07, 1.91 | 1.80, 1.96, 1.91 |
+| p99, ms | 6.1, 5.5 | 4.9, 5.6, 5.2 |
+| p99.9, ms | 10.0, 9.8 | 7.4, 10.2, 7.6 |
+| Slowest result, ms | 44.8, 37.3 | 36.9, 51.1, 35.6 |
+| Longest gap, ms | 44.3, 35.4 | 36.7, 50.5, 34.9 |
+| Longest stop for the deep shard's snapshots, ms | 1.7, 1.2 | 1.8, **5.2**, 1.4 |
+| For any snapshot since the start, in that shard's processes, ms | 3.6, 6.7 | **24.2**, 7.4, 4.2 |
+| The same in funds, ms | 3.3, 5.0 | 4.2, 3.0, 2.0 |
+| The same in settlement, ms | 13.2, 11.7 | 15.0, **33.9**, 16.4 |
+| Peak memory of a funds member, MiB | 1,812; 1,833 | 1,808; 1,828; 1,837 |
+| Of settlement | 890, 895 | 903, 904, 901 |
+| Of the deep shard's process | 432, 408 | 428, 445, 446 |
+| Of other matching | 196, 195 | 209, 209, 210 |
+
+The fixes cost nothing at 800,000 a second. Snapshots may stop a process for longer: all three of settlement's stops exceed both of `a553feb1`, and the three in bold are not explained.
+Stops are by the wall clock, so they include waits for a core. A matching process holds about 14 MiB more, and settlement about 10.
+
 ## The failures of scale
 
 `chaos settlement-lag --seed 755658166` at `00ef9ef3`, on a 32-core host whose load average other work kept at 80 to 115: settlement fell 360.7 million requests behind, and drained them in 33.8 s.

@@ -138,7 +138,7 @@ class ReleasedFoldersTest {
 
     /** The archive's backup is from before nearly all trades, so they come from the archived log. */
     @ParameterizedTest
-    @ValueSource(strings = "0.6.0-SNAPSHOT.zip")
+    @ValueSource(strings = {"0.6.0-SNAPSHOT.zip", "0.6.0.zip"})
     void anArchiveRestores(String release) throws IOException {
         unpack(ReleaseSample.FOLDER.resolve(release));
         Path restored = work.resolve("restored");

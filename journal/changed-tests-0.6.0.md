@@ -118,6 +118,8 @@ Again each verdict is that of a model which did not write the change. Tests that
 | `replication.pml` | The assertion on a replaced machine's word holds at every step | Stricter. The six planted faults that involve a replacement are still caught |
 | `OldViewTest`, `ActiveVersionTest`, `FixTakeoverTest`, `MemberReplacementTest` | Set-up extracted | As strict |
 | `Member`, `Trio`, `ReplacedMachineTest`, `ExampleMakerTest` | The restoration above; a helper | As strict. The new case in `ExampleMakerTest` can pass wrongly if its own request takes 4 s |
+| `FixBudgetTest.aSessionTakesNoMoreOrdersThanItCanReportTheEndsOf` | It waited for the log to be trimmed between batches | **Weaker**: its disk was no longer tight. **Undone** |
 
 The outside recorder's judge was wrong twice. It wants `QuoteStatus` 0 for a quote of which no level stands; a second model agreed that 6 is right.
 And it takes a limit by value to trip at an account's last fill of an uncross. With seed 9103 the first fill, of 306, passed a limit of 300, and the second the pair's protection, so the venue's order of the two pulls was right.
+One model mended that, and the rerun of a `key issue` that was killed. Another found the mended judge at least as strict.

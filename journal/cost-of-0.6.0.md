@@ -21,7 +21,7 @@ The differences are within the runs' spread. What a fix costs in availability is
 
 ## The release
 
-`a553feb1` and `d14b0349`, which is 0.6.0, alternately, three times each, on an otherwise idle 32-core virtual machine (AMD EPYC, Zen 3). Every run passed, with no violation.
+`a553feb1` and `d14b0349`, which is 0.6.0 but for its last fixes, alternately, three times each, on an otherwise idle 32-core virtual machine (AMD EPYC, Zen 3). Every run passed, with no violation.
 Each round ran the three commands below. Other tenants kept the cores waiting for 53, 7 and 2 s in the rounds of `a553feb1`, and for 15, 55 and 1 s in those of 0.6.0.
 
 | | `a553feb1` | 0.6.0 |

@@ -3,6 +3,7 @@
 Open bugs are in the README's [known issues](../README.md#known-issues), and not here. Figures are from release 0.4.0 or earlier, unless a later commit is named.
 
 - **The live p99 is 2.3 to 3 times its usual value while one twin of each shard restarts** on the same host. [Four designs](restart-cost.md#the-live-twins-latency-missed) changed little.
+- **In `chaos snapshot-stall` on 0.6.0, one matching process stopped for 24 ms**, and settlement for [longer than before](cost-of-0.6.0.md).
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
 - **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,
@@ -39,14 +40,18 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | Restores | A late notice does not tell an earlier restored venue's witness. The signature of a later one that was abandoned may hold up late notices to earlier ones. After a bucket's change of region, the original may be tried in the old one. `kestrel archive` goes on naming an old archive as needed if that has expired an index or checkpoints before they were copied (seen once) |
 | Archives | Storage that was never mounted cannot be told from a host's own folder. A shard's record of orders that is lost while its checkpoints survive raises no alarm, if no backup of 0.6.0 exists. At the upgrade, a standby's host that runs only gateways is refused if it starts first, with the wrong advice to delete `visits/` (seen once) |
 | Funds members | `up` for a standby's moved member had not returned after 50 s, with the live site dead (seen once) |
+| The ledger | A trade in the first entry after a gap cannot be reversed or listed. `/v1/fills` may fail after a recent gap until the index has passed it |
 | Memory | No limit counts funds' `PartFills`, which matters only with every table full at once ([figures](bugs/backlog-beside-full-books.md)) |
-| FIX | Names that another API's replaces or `PossDup` replaces add are not checked against a session's room. With little memory, a session that had cancelled everything was refused an order 2 s later (seen once) |
+| FIX | Names that `PossDup` replaces add, or another API's during a gap or an absence, are not checked against a session's room. With little memory, a session that had cancelled everything was refused an order 2 s later (seen once) |
 | Gateways | For about 60 ms, one that starts beside a stalled twin may start a stream at that twin's old end, which brings reports from before it connected. As the transfer lane goes, a gateway can close its market feeds as cut off, since it judges by answers up to 1 s old (seen twice) |
 | Splits | The Java library of `a553feb1` does not make a freeze wait for the new partition |
 
 ## Testers' leads that nobody has followed
 
 - `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
+- An unpaced file of `protect`, quote and trip rows ended 286 of 300 levels as `short_lock`. That may be the manual's limit of 20 ms.
+- A standby that is made from a venue whose record of orders has a gap passed its own `audit`.
+- No tester has run several shards' backlogs at one process's memory limit, a search over a gap in a bucket, or a forced promotion under the recorder.
 
 ## Explained, and not fixed
 

@@ -79,6 +79,8 @@ launch() {
   if [[ ${1:-} == bench || ${1:-} == generate || ${1:-} == chaos ]]; then
     # A pause in the load generator would count as the cluster's latency. This collector cannot use the cache.
     jvm_options[0]=-XX:+UseZGC
+    # So would its return to the interpreter, when the measuring or a crash first takes a branch that the compiler had dropped.
+    jvm_options+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
     # On a virtual machine, growing the heap holds up every thread for a tenth of a second.
     if [[ $1 == generate ]]; then jvm_options+=(-Xms2g -XX:+AlwaysPreTouch); fi
   elif [[ ${jvm_options[0]} == @* && -f $cache.light ]] && grep -qx -e -Dkestrel.light=true "${jvm_options[0]#@}"; then

@@ -13,14 +13,20 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Rejoining](rejoining.md) | Who may take a member back from maintenance, and who may stop? |
 | [A learner, and the standby's lease](learner-and-lease.md) | How can a second site follow, and take over safely? |
 | [The standby site](standby.md) | How does a standby become the venue, in under a second or without the first site? |
+<<<<<<< HEAD
 | [Replaced machines](replaced-machines.md) | What keeps a machine that was given up from counting again? |
 | [Healing](healing.md) | How does a spare take a destroyed funds machine's place? |
+=======
+| [Two sites, 60 ms apart](two-sites-measured.md) | What does a distant standby cost, and is its list of losses exact when the live site loses power? |
+| [Healing](healing.md) | How does a spare take a destroyed funds machine's place, and when can one member go on from the loss of two? |
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 | [Snapshots](snapshots.md) | How is state saved without a stop? |
 | [Funds](funds.md), [the order book](order-book.md), [settlement and the audit](settlement-and-audit.md) | How is each service built? |
 | [Time](time.md) | Whose clock counts? |
 | [Bounded work](bounded-work.md) | What stops one request from stalling the venue? |
 | [Overload](overload.md) | Who waits when too much arrives? |
 | [Stalls and crashes](stalls-and-crashes.md) | Why were ordinary orders paced, and what do requests wait behind in a crash? |
+| [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [Failover](failover.md) | Where did it still lose time: at 1,000 machines, with a member out, after a kill? |
 | [The step of the rules](rules-step.md) | How do rules change while old logs still replay? |
@@ -40,7 +46,12 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Gaps](gaps.md), [a client's own books](own-books.md) | How does a client learn all that changed its balances? |
 | [Price protection](price-protection.md) | Where is the collar applied, and which fees are refused? |
 | [Auctions](auctions.md), [the breaker](breaker.md) | How does a shard do a step of a million trades that no request asks for, and know a minute's highest and lowest trade? |
+| [Fee classes](fee-classes.md) | How does a shard know an order's rates and firm? |
+| [Relisting](relisting.md) | How can a tick change, when every stored price is a count of ticks? |
+| [Stops](stops.md) | How can a cascade be bounded, and cost other orders nothing? |
+| [The feed, order by order](order-by-order.md) | What names a resting order in public? |
 | [Quotes](quotes.md) | How can a ladder of 20 levels cost little more than one order, and be pulled in the middle of a sweep? |
+| [Judging stops](judging-stops.md) | Do stops follow their written rules, and how does the checker place a fill that nobody asked for? |
 | [Judging auctions](judging-auctions.md) | How does the checker re-run an uncross and a trip, when no client asked for them and each piece has its own time? |
 | [An order's totals](order-totals.md) | Who knows what an order has filled, once its id is used again? |
 | [Custody](custody.md) | How does a reference hold for good? |
@@ -63,19 +74,25 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 
 | Entry | Question |
 |---|---|
+<<<<<<< HEAD
 | [Figures of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
 | What the fixes for [0.5.0](cost-of-0.5.0.md) and [0.6.0](cost-of-0.6.0.md) cost | Did they slow the venue down? |
+=======
+| [Figures of 0.6.0](figures-0.6.0.md), [of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
+| [What the fixes for 0.5.0 cost](cost-of-0.5.0.md) | Did they slow the venue down? |
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 | [The baseline](baseline.md), [its comparison](baseline-comparison.md), [the peers](peers.md) | What are the figures compared with? |
 | [Generating load](load.md) | How is a cluster timed without hiding its stalls? |
 | [Latency on one host](one-host-latency.md), [bursts](bursts.md), [cores](cores.md), [syncs](syncs.md) | Where does the latency go? |
-| [The highest rate](rate.md), [the state machines](state-machine-speed.md), [levels in pages](level-pages.md), [flat tables](flat-tables.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md) and [after it](matching-threads.md) | What limits the rate? |
+| [The highest rate](rate.md), [the state machines](state-machine-speed.md), [levels in pages](level-pages.md), [the book](fast-book.md), [flat tables](flat-tables.md), [tables outside the heap](off-heap-tables.md), [threads in funds](funds-threads.md), [the cost of funds](funds-cost.md) and [after it](matching-threads.md) | What limits the rate? |
 | [Settlement sees less](settlement-sees-less.md) | How does one thread settle for millions of requests a second? |
 | [Warming up](warm-up.md) | How is the first order as fast as the rest? |
 | [Lean loops](lean-loops.md) | What does a turn cost, and which packets and wake-ups can go? |
 | [Every hop, and the disk's tail](hops-and-the-disk.md) | Where does a request's time go, and what holds up a sync? |
+| [Shared memory, and loops that stay awake](shared-memory-links.md) | What do hops on one host cost, and is there a quicker way to sync? |
 | [The cost of the path](path-cost.md) | What do gateways, links, matching and the generator cost, and why are batches spaced again? |
 | [Small machines](small-machines.md), [scaling out](scaling-out.md) | What changes on a real network, and what do more machines buy? |
-| [Partitions](partitions.md) | How can an absent partition hold up only its own accounts? |
+| [Partitions](partitions.md), [three zones](three-zones.md) | How can an absent partition hold up only its own accounts, and what happens at 2 million a second? |
 | [Recovery](recovery.md), [what a restart costs](restart-cost.md), [long runs](long-runs.md) | How fast is a restart, and does anything grow? |
 
 ## Checking
@@ -83,6 +100,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Entry | Question |
 |---|---|
 | [The checker](checker.md), [checking from outside](outside-check.md) | How are clients' records judged? |
+| [Judging fee classes, firms and relisting](judging-terms.md) | How are terms checked that change while orders are on their way? |
 | [Judging quotes](judging-quotes.md) | How are ladders and the makers' protection checked? |
 | [Rolling upgrades](rolling-upgrades.md), [changing credentials](changing-credentials.md) | How is an upgrade tested before its release exists, and what else changes with no stop? |
 | [Backups in the archive](backups-in-the-archive.md) | How do a backup, a restore and a start stay short, and how is a lost shard rebuilt? |
@@ -90,7 +108,10 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The model](model.md), [planted bugs](planted-bugs.md) | Do the checks catch what they should? |
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
 | [Bugs mended for 0.5.0 and 0.6.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
+| [Tests that fail by chance](chance-failures.md) | How were they found, and why is the build no shorter? |
 | [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
+| [Planted bugs, fresh seeds and looser checks, before 0.6.0](last-checks-0.6.0.md) | What was caught, which seeds still fail, and which excuses can be narrower? |
+| [The check of 0.6.0 against its promises](promise-check-0.6.0.md) | What was checked, what failed, and what was left out? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
 | [Unreleased work](unreleased-work.md) | What is kept only in the history, and which of its bugs does this tree have? |

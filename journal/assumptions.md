@@ -66,7 +66,7 @@ None of these was the running version. The JVM's flags and the collectors' names
 | `Transport` | Every user may choose Reno | By default. `tcp_allowed_congestion_control` can forbid it, and the error is ignored |
 | `Transport` | Netty passes a raw option to `setsockopt`, and wraps a failure in `ChannelException` | It holds |
 | `Transport` | A socket that changes from BBR to Reno sends bursts at once | **Only in part.** BBR turns the socket's pacing on when the connection opens, and the change does not turn it off. Bursts are then spread by Reno's window and the round trip, and no longer by BBR's estimate. Choosing Reno before the handshake would end that; it was not timed |
-| `Loan`, `Shifts` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and `ended` the way back. `PartnerRace` runs it under jcstress |
+| `Crew`, `Piece` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and the piece's volatile holder the way back. `PartnerRace` runs a partner's own hand-over under jcstress |
 | `LoadingCrew` | The loop sees all that the loading threads wrote | A parallel stream's end follows its tasks. They write different rows, and claim buckets atomically |
 | `ProcessorWatch` | Other threads see its two figures | Each is volatile, and has one writer |
 

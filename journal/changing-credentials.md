@@ -23,4 +23,6 @@ Retiring a secret must end a link that knows only that one. Closing every link w
 **A wrong guess:** that the secret only opens links. It also tags the data files, names the bucket's prefix and signs the ledger's permanent cursors. Giving it a type of its own made the compiler find them all.
 A first design kept two hashes of the first secret, but cursors that clients hold need the secret itself. So the file keeps it as `origin`. Whoever has stolen it, and has an API key too, can still make up a cursor.
 
-**Not done.** A standby keeps the live site's secret, so `retire` refuses while there is one. A new authority is read too, but no command makes one beside the old, and a client trusts what it was started with.
+**A standby** first kept the live site's secret among its other notes, so `retire` had to refuse. It now has a plain copy of the same file, which it watches too. `retire` asks the live leader which of the standby's links have proved the new secret.
+
+**Not done.** A new authority is read too, but no command makes one beside the old, and a client trusts what it was started with.

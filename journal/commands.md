@@ -23,6 +23,30 @@ Some 250 variants of the four kinds of file (separators, encodings, titles, numb
 The one ordinary form that was refused was an exponent. A spreadsheet writes `1.23457E+11` after dropping digits, so most stay refused;
 `1E-08`, the usual spelling of a small lot, is now read.
 
+For 0.6.0, files of orders with quotes and stops, transfers, pairs, assets and a key were written again in 282 ways. None was seen to be misread, though for pairs and assets only acceptance was compared, and not the values.
+[One refusal was wrong](bugs/csv-quote-refused-as-ambiguous.md). Exponents such as `1.2505E+03` stay refused, since a spreadsheet may have dropped digits.
+
+## Seven commands beside 0.5.0
+
+Seconds for 0.5.0 / `8c5fb92b`, by that commit's `cmds.sh`, on an idle 32-core machine, in a cluster without its warm-up. **It is one run each.** The orders, replaces and cancels are skewed over accounts and three pairs.
+
+| | 37 accounts, 900 requests | 410,000 accounts, 4.3 million requests |
+|---|---|---|
+| `deposit`, four assets each | 0.88 / 0.74 | 3.58 / 3.11 |
+| `send --speed max`, with reports | 0.90 / 0.95 | 9.54 / 9.62 |
+| `balances` | 0.78 / 0.65 | 1.37 / 1.35 |
+| `audit` | 1.48 / 2.06 | 7.08 / 7.63 |
+| `history` | 0.73 / 0.78 | 1.10 / 1.37 |
+| `backup --to` | 1.57 / 1.67 | 2.05 / 3.24 |
+| `restore` | 1.10 / 1.35 | 2.17 / 2.91 |
+
+The worst gap is the large backup's. It was neither profiled nor closed.
+
+## New columns are asked for
+
+`orders --stop-prices` and `send --all-columns` are off so that a program written for 0.5.0, which may count cells or compare the header, keeps working. `send` adds the columns by itself where its file or the venue needs them.
+It cannot do so once it has written the header, so a new program should always ask.
+
 ## The tests' time
 
 Tests start hundreds of short-lived JVMs, whose optimising compilers took half of the time on two cores. Under 12 cores they now run

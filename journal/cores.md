@@ -63,3 +63,7 @@ to keep it awake gained nothing.
 16 cores, the claims then left three cores for 30 other busy threads, which waited 70 to 95% of the time, while writers used 8% of theirs.
 Offered 1.8 million a second, the cluster answered 328,000; five partitions on 32 cores collapsed likewise. Now a full host takes back
 the cores that are little used (`Tenancy`), and the same run answered 1.57 million.
+
+## The rules, as built
+
+Unless `own_cores` is 0, a busy process on a Linux host with 16 cores or more takes one for its main thread, which then polls for 5 ms before it sleeps, and the funds leader another for its machine. Funds' log writers share the core that completes the disk's requests, or take one each if the disk has many queues, and poll between writes while their main thread does. One of many matching processes takes one only when it is nearly saturated. Other threads keep off those cores. On a full host, matching gives its cores back, and so do other threads that use theirs little once half of all cores are claimed. Claims are locks on `/dev/shm/kestrel-cores-USER`. A CPU quota counts as that many cores, and a process that is alone in its container claims none.

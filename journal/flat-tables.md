@@ -66,7 +66,7 @@ The index alone gave 0.94 to 0.96 there. Rows alone gave 0.88, and on the idle h
 | Allocate for the limits at the start | Java writes zeros to all of it: 22 GiB for an empty venue |
 | Double, and move the rows a few at a time | The new array is still zeroed in one step, which for balances is over 100 ms. The old generation is never collected, so the table would take up to four times its size |
 | Flat up to a cap, and chunks beyond | Kept for `LongArray`, with one chunk as the cap. The tables that matter are beyond any cap that can be copied without a stall, and would pay for a second path |
-| Reserve address space outside the heap | This would work, and could align rows too. But every limit is worked out from the heap, memory must be freed while a snapshot's thread may read it, and access through `MemorySegment` is slow until the optimising compiler has run, which is when 40 shards replay. Not built. It is the next thing to try |
+| Reserve address space outside the heap | This would work, and could align rows too. But every limit is worked out from the heap, memory must be freed while a snapshot's thread may read it, and access through `MemorySegment` is slow until the optimising compiler has run, which is when 40 shards replay. Not built. [Chunks outside the heap](off-heap-tables.md) came later |
 
 Nor was the index replaced by open addressing. The prototype's is at most a quarter full, which takes 32 to 64 bytes a record against our 16. Half full, every other search for a free id would take a second probe, on a branch that
 cannot be predicted, where a bucket compares five tags at once. That is reasoning, and was not timed. Rows of 64 bytes [had been tried](state-machine-speed.md), and gained nothing. So the layout of snapshots is unchanged,

@@ -49,3 +49,18 @@ A forced recovery reads the archive too. Otherwise it would list as lost what th
 Shard logs were synced only in a lull, and the last results could still be in memory at `down`. Cutting all three funds logs then left no
 trace. Every process now syncs before it exits. The loss shows either in funds, which meets results of orders that it never had, or in a twin,
 which holds more than its input explains and stays down. A twin whose snapshot was ahead of the funds log used to count as live.
+
+## Tagging older files
+
+A restore keeps the cluster's id, so the tag says which [history](../docs/runbooks.md#histories) a file of a data folder is of. It is a hash of `history` in `cluster.toml`,
+which `restore` writes, or else of the cluster's secret, which every restore changes. Releases before 0.5.0 wrote zeros. An archive's files have the tag of `history`, or else zeros. The file `admitted` says that the whole folder has been tagged.
+
+| A segment or snapshot lacks the tag, and | The process |
+|---|---|
+| `cluster.toml` names a history, or the folder is admitted | Stops, changing nothing. Only a venue that was never restored takes back files from before 0.5.0 |
+| Neither, as after an upgrade | Finds the history of its data, for which a funds member loads its state once more. If that is the venue's it tags its files, and otherwise it stops |
+
+A twin's files do not say their history. So where the venue has been restored, or that is not known, an untagged twin serves, archives and trims nothing until it has caught up with upstream
+from those files alone. If it cannot, it stops or stays down, and says to move its data folder away.
+
+The process takes the venue's history from a member of partition 0 that has been admitted. The first of those needs two members that agree, and no process with a later history.

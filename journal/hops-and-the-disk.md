@@ -70,7 +70,9 @@ Runs of 20 s at `02bbdd17`, in this order. The host grew quieter throughout, whi
 It was kept because the syncs' tail in the second run is shorter than in the quieter third. **A gain in the results' p99 is not proved.** In the last three runs, 2.4 to 4 ms of the p99.9 was a wait for a matching loop, and the
 last had a result of 31 ms. The cause of that is not known, and the earlier trace does not have it.
 
-## Shared memory between processes: built, and not in the product
+## Shared memory between processes: a prototype
+
+It was [timed and kept later](shared-memory-links.md).
 
 `0c11f7be` (branch `shared-memory-links`) moves a busy loopback link to two rings of 256 KiB. The socket stays, to wake a reader that sleeps and to tell of the peer's end. A ring is polled for only 20 ms after such a signal, so a cut of the socket
 still cuts the link. Clients keep their sockets. Its tests and a jcstress race pass, and so did three small runs of `chaos random`, with 76 faults (seeds 877805358, 771257539 and 403609543).

@@ -17,4 +17,4 @@
 - **78 seeds that passed showed nothing.** Giving a quote its options dropped its levels, so the traffic was all pulls. Four planted bugs were then all missed, and no protection had tripped. So `QuoteSeedsTest` requires trips.
 - The checker's own second mistake, in seed 500 with auctions: it placed a rejected quote at its last sending, although the first was the one decided. It now allows any of them.
 
-The limit across pairs is not judged, and the simulator's traders set none.
+The limit across pairs came [later](judging-terms.md).

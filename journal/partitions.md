@@ -282,10 +282,7 @@ The two thresholds are guesses. A process judges by its own load, and the one th
 
 ## Building it
 
-The main line has steps 1 to 3, where only the simulator can make an order group, and the spreading of leaders. The branch `order-log` (commit `fdc202d9`) has the rest, with the switch of step 6, its manual page, and a standby for several partitions.
-It was whole too late for a full test run and an independent tester, so it waits. Nothing of it has been timed.
-Two faults are open there. In `GrowthTest`, seed 2000008 leaves the members of a new partition recovering for good.
-With one of two partitions down, only 1 of 4 FIX sessions of the healthy one that came back with their old numbers got a Logon within 15 s. New and open sessions were served. That was on an overloaded host. A second run, made to find the cause, answered all four, so the cause is unknown.
+All of it is in 0.6.0. [Three zones](three-zones.md) has its timings.
 
 | The plan | What was built | Why |
 |---|---|---|
@@ -298,7 +295,9 @@ With one of two partitions down, only 1 of 4 FIX sessions of the healthy one tha
 | `GUARD` goes to every shard, which ends orders as they are met | It goes to the order log, which names the due accounts. A shard then searches its books once | No order pays for it, and market data shows no order that cannot trade |
 | `AWAY` after two failure timeouts, and a wait after a cold start | After a second, and no wait | A failover never reaches it, and after a cold start the timers would fire anyway |
 | New outcomes | The existing `stale` and `disconnect` | Every API already has them |
-| An absent partition's quotes end at once; shards hold orders to the pair's state; operators' commands and ledger reads pass an absent partition | Not built | Quotes end only with a timer. The audit keeps its 2 s for a halt |
+| An absent partition's quotes end at once | They end with a timer, as orders do | One rule for both |
+| Shards hold orders to the pair's state | Built: such an order ends as `stale`, and the audit is exact for a halt | It keeps its 2 s for a freeze, and for trades of earlier releases |
+| Operators' commands and ledger reads pass an absent partition | A pair's state, reference and shard, a freeze and ledger reads do | Keys, listings, fees and the venue's halt still wait for every partition |
 | Rotating the election's tie | A leader hands over once its zone has had two more leaders than another for 10 s | A tie is broken only once, and a lost zone would stay without leaders |
 
 The first simulations passed 118 seeds of 120. In both others the simulator had damaged all three disks of an order group that it did not yet count. Real processes found more:

@@ -9,7 +9,7 @@ had room for 150,000 a second. The window counts only time in which a leader run
 | A shorter window | No. Programs rely on 60 seconds |
 | One hash table for each stretch of time, dropped whole | No. A miss, which is the usual case, would probe every one |
 | Fixed rows of four to seven words | About 53 bytes with the index, on paper, and more code than varints |
-| Pending receipts stay in the table, and finished ones move to a packed file with an index that is never deleted from | **Chosen** |
+| Pending receipts stay in the table, and finished ones move to a packed file with an index that is never deleted from | **Chosen** for 0.3.0. The table [has since gone](#written-once) |
 
 The log's old records keep their meaning, so nothing is gated: a new leader files what an old one left in the table. That table
 keeps its largest size, which the limits do not count, so a venue that 0.2.0 once filled with receipts has up to 2 GB less to spare.
@@ -33,6 +33,25 @@ overloaded leader's turns are long, so receipts could pile up in the table at th
 A turn now files up to twice what was issued since the last. The same run then had no `at_capacity`, with 11 million accepted, which is too near the first run's
 12 million to prove the cause: `ReceiptFilingTest` stages it. At a host load of 50
 it answered only about 120,000 a second, and refused the rest as `overloaded`. So 300,000 a second through one door has room, and has not been seen.
+
+## Written once
+
+In 0.5.0 a receipt was put in a table, found again, finished, queued, packed into the file and removed. An order had a note in a second table besides.
+Now an open order is its own receipt, and its note is found by its slot. Any other request is written to the file as it is accepted, and two bytes change when it finishes.
+The marks of missed orders have a small index of their own, so an order makes one search in the large one and not two.
+
+A page's date used to be set as its receipts were filed. It is now logged before the first write in each second, and again after a write if the second has changed meanwhile, since
+a leader that was held up would otherwise drop a receipt early. A receipt that is still pending when its date has passed moves to the end of the file.
+The old tables remain for replaying old logs, which name their slots, and are emptied when the rules of 0.6.0 begin.
+
+By `time-machines`, in turns within one process on a crowded host, one run each, with 200,000 accounts. Labels were made cheaper to copy and check in the same step, which WebSocket's row is free of.
+
+| Time, as a share of before | Leader, batches of 100; of 1,000 | Follower |
+|---|---|---|
+| FIX | 0.84; 0.81 | 0.86; 0.84 |
+| WebSocket | 0.86; 0.87 | 0.89; 0.89 |
+
+I had expected a half. [What else was tried](fast-text-apis.md#what-did-not-help) gained nothing.
 
 ## Shares
 

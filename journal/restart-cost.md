@@ -102,3 +102,74 @@ against 7.6 for 1.5 GiB, and 18 s for 5.5 GiB of settlement. Whole restarts were
 on a host at a load average of 130. It could not have finished anyway: [one key may have](../docs/funds.md#shares) 28 million.
 
 A deposit past the limit of accounts was retried for a minute, and then ended as "timed_out: no reply from funds; at_capacity". It now fails at once and says why (`f0bc7418`).
+
+## The storm is slower than in 0.5.0: partly explained, not fixed
+
+Single runs of `chaos replay-storm` took 6.2 s at `21d066b3` against 0.5.0's 4.65, both with 200,000 accounts, and 5.4 s at `06a892a9` at full size.
+
+To find out why, one matching process was restarted in a cluster of two shards, with a crowd's options and the light cache. It held 5 MB of logs and had nothing to replay.
+0.5.0 ran beside it at the same moment, on the crowded host. These are medians of four such pairs, over the first 4 s.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Processor time, ms | 1,270 | 1,480 |
+| Of that, the main thread | 613 | 565 |
+| The compilers | 472 | 521 |
+| The threads that load | 74 | 125 |
+| The archive's thread | 15 | 82 |
+| Page faults | 15,400 | 17,600 |
+| Resident MiB | 119 | 134 |
+| In one pair of another series: classes loaded; those not from the cache | 3,739; 169 | 3,982; 150 |
+
+So a start costs about 15% more, from 6 to 20% in single pairs. Forty times 0.2 s on 32 cores is a quarter of a second, **a third of the smaller gap**.
+One pair that first replayed 240,000 requests took 2.97 s against 2.80, so replaying seems no dearer.
+
+- **Shards have archives now.** `ArchiveCopier` does not remember how far it had read back, so it goes through the kept log again as the process starts. That should grow with the log, and so
+  weigh more at full size. It is the first suspect for the rest.
+- **Loading costs more.** The further page faults come from the tables' first 16 MiB, which have small pages [outside the heap](off-heap-tables.md). They did not prove to be the cost.
+
+| Tried, five pairs each | Processor time against 0.5.0 | |
+|---|---|---|
+| Copying to the archive begins 10 s after the start | 1.12, from 1.08 to 1.14 | The archive's thread took 25 ms. Not kept: the total is within the noise, and it would also delay trimming and the report of a failing archive |
+| Huge pages from the tables' first byte | 1.28, from 1.10 to 1.46 | Page faults fell to 15,500, but loading was no cheaper |
+
+**Wrong guesses:** that a JVM option had made the cache unusable, or that its rehearsal missed the new classes. 0.5.0 had `--add-opens` too, and fewer classes miss the cache now.
+The warming of heap and tables begins 6 to 12 s after a matching process starts, which is too late to matter.
+
+Not measured: a deep book, the funds members that serve forty replays, and forty processes syncing one archive. The next step is to sample every process's threads in a storm at full size,
+alternating with 0.5.0, with and without the late copying.
+
+### Three storms, thread by thread
+
+`chaos replay-storm --accounts 200000 --warmup 3 --check-later` ran alternately with 0.5.0 on an idle 32-core machine, with no violation. `storm.py` in `8c5fb92b` (branch `measure/storm`) and `4db4893a` (`measure/storm-0.5.0`) sampled it.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Recovery, s | 4.9; 5.4; 5.1 | 6.4; 6.3; 5.3 |
+| The median process is live after, s | 3.3; 3.9; 3.5 | 4.1; 4.2; 3.6 |
+| Log regenerated, MB | 103; 108; 108 | 128; 142; 109 |
+| Processor time of the 38 small processes in the first 4 s | 76 to 80 s | 79 to 83 s |
+| Of the funds members | 20 s | 18 to 21 s |
+
+The deep shard's twins were last every time, 1.5 to 2.3 s after the median. **The two slow runs had a quarter to a third more to regenerate, and the run that had as much as 0.5.0 was as quick.**
+So the lead is now how much lies after the snapshots when the kill comes, more than what a start costs. Three runs do not prove that, and why there is more was not found.
+
+`ArchiveCopier` was a **wrong guess** for most of the gap. In one storm on the crowded host, the small processes' archive threads took 2.5 of 80 s, against 0.7 of 74.
+
+## Memory is higher than in 0.5.0: traced, not fixed
+
+On an idle machine, at `a5fc1bd6`, the default layout's matching processes peaked at 573 and 518 MiB, against 0.5.0's 451 and 429. Funds and settlement were within about 2%.
+One such process, which holds about 27 twins, was then taken apart by `smaps` and a class histogram. It is one run each on the crowded host, with 100,000 accounts.
+
+| MiB | 0.5.0 | Now |
+|---|---|---|
+| Resident | 280 | 374 |
+| Arrays of longs in the heap, which in 0.5.0 are the tables | 60 | 5 |
+| Tables outside the heap, with 12 kept warm | | 108 |
+| Arrays of bytes | 24 | 38 |
+| All else | 196 | 223 |
+
+So half of the rise is in the tables, at about 1.5 MiB a twin. By the code, each array takes a chunk of up to 256 KiB at its first write, a shard has more arrays now, and its pages of levels take up to 2 MiB.
+Each twin's archiver also has 320 KiB of buffers, which is 8 of the 14 MiB more in bytes. **Wrong guess:** links in shared memory. A funds member had 1.5 MiB of them.
+
+Not tried: a smaller first chunk, which changes the address arithmetic of every table; one archive buffer for a process; and a smaller margin in `HeapWarmer`, now that the tables have their own.

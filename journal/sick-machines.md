@@ -73,3 +73,14 @@ The leader's death while a follower restarts (7.3 s on a starved host), and the 
 
 [The figures](../docs/benchmarks.md#faults-on-separate-machines) met the target of 300 ms for a lost machine in all runs but one. That of 2 s for a cure was missed with a
 successor whose code was cold, and with one whose machine was too slow. After the whole cluster lost power the gap was 8.6 s, and service was normal after 13 s.
+
+## The guards against false verdicts, as built
+
+A verdict takes 0.4 s, or 0.1 s if a leader's link keeps clients waiting longer than `failure_timeout_ms`. Members measure waits with probes that queue behind the real traffic.
+
+| Against | The guard |
+|---|---|
+| Flapping | A verdict is held for 2 s after the last sign, and for twice as long after each relapse, up to 16 s. The lead does not move back to a member that has recovered |
+| Hiccups among hundreds of machines | A slow answer is checked at once, and must last longer the larger the cluster is, up to 0.25 s more. Twins are replaced at most once in a quarter of `replace_twin_ms`, since each new placement goes to every process |
+| A load that slows whoever leads | Long turns and a flooded queue excuse a wait. If the next leader is found sick too, it keeps the lead for 3 s, the next for 12 s, and so on, unless it is cut off altogether |
+| Leaders that are late and not dead | When one speaks again within a second of being given up on, members wait twice as long for the next, up to four times `failure_timeout_ms`. That halves every 2 s |

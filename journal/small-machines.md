@@ -174,3 +174,19 @@ So the cheaper state machine has not freed the leader on 4 cores, where it has n
 `--stages` could not divide that further: it compares clocks of different machines, and gave one stage a negative time.
 
 Not measured: 2 cores, funds on 8 cores, and T17.
+
+## The paces, as built
+
+Each batch wakes a dozen threads. So from about 400,000 requests a second, a leader that does not [poll](../docs/storage.md) keeps batches up
+to 0.6 ms apart, unless a thousand requests wait (`Thrift`). On one host, one follower feeds the awaited twins, and is sent to first. The other feeds the standbys, and hears of a commit up to 2 ms later.
+
+A busy loopback link between two of the cluster's processes moves to shared memory, unless it uses TLS (`MemoryPipe`). Its socket stays, to wake a reader that sleeps
+and to tell of the peer's end. The memory is read only within 20 ms of such a signal, so cutting the socket still cuts the link. Clients always use sockets.
+
+On small virtual machines a packet costs far more than its bytes. So a busy link is written at most four times in its
+measured round trip, but at least every 0.4 ms; while more than three links of a process are that busy, their gaps
+stretch to keep its writes constant. With several partitions it writes three quarters as often, and as its loop gets busy, down to a quarter. An idle link is written at once. Loopback, links with a round trip under 0.2 ms, and
+systems without epoll are never paced. A connection to another host within 20 ms uses Reno, whatever the host's default congestion control.
+Each consumer also takes the shards' logs from as few processes as it can.
+
+A stream that a client waits on leaves a copy that is 8 ms behind another four times in a row, and stays away for 30 s.

@@ -47,7 +47,7 @@ against 0.74 and 2.2 for another build with no standby. That misses the aim of a
 
 ## Several partitions
 
-Built and checked, but not in the tree, since it rests on the order log's switch: commit `d1848a4b`, on the branch `standby-on-order-log`. About 300 seeds passed, half of them with several partitions, and so did both chaos scenarios with two.
+About 300 seeds passed, half of them with several partitions, and so did both chaos scenarios with two.
 
 The standby copies K + 1 logs that end at different times, and must be promoted at a consistent cut.
 

@@ -49,7 +49,9 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <forkCount>0.1C</forkCount>
+              <forkCount>0.125C</forkCount>
+              <!-- Not the file system's order, which can leave the longest class for last. -->
+              <runOrder>alphabetical</runOrder>
             </configuration>
           </plugin>
         </plugins>

@@ -58,7 +58,7 @@ def visit_the_rest(venue):
             served += 1
             claim(venue, "the other partitions read", [row["total"] for row in answer["balances"]], [str(POCKET)] * 2)
             status, answer = venue.call("POST", "orders", venue.order(account, "Q0"))
-            claim(venue, "the other partitions refuse orders", [status, answer.get("error")], [503, "shard_recovering"])
+            claim(venue, "the other partitions take orders", [status, answer.get("error")], [200, None])
             cancel = {"account": account, "client_order_id": next(venue.ids)}
             claim(venue, "the other partitions take cancels", venue.call("POST", "mass-cancels", cancel)[0], 200)
     claim(venue, "the other partitions serve", served >= 2, True)

@@ -25,6 +25,7 @@ import kestrel.cli.host.TargetsCommand;
 import kestrel.cli.host.UpCommand;
 import kestrel.cli.operate.AccountCommand;
 import kestrel.cli.operate.AssetCommand;
+import kestrel.cli.operate.FeesCommand;
 import kestrel.cli.operate.KeyCommand;
 import kestrel.cli.operate.PairCommand;
 import kestrel.cli.operate.ReverseCommand;
@@ -55,6 +56,8 @@ import kestrel.log.ForeignDataException;
 import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.protocol.Release;
 import kestrel.protocol.UnknownFormatException;
+import kestrel.runtime.Collector;
+import kestrel.state.ChunkPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -105,6 +108,7 @@ public final class Main {
                 KeyCommand.class,
                 AssetCommand.class,
                 PairCommand.class,
+                FeesCommand.class,
                 AccountCommand.class,
                 VenueCommand.class,
                 ReverseCommand.class,
@@ -140,6 +144,7 @@ public final class Main {
     public static void main(String[] args) {
         // Files, options and other programs read what is formatted here, also by libraries.
         Locale.setDefault(Locale.ROOT);
+        ChunkPool.limit(Runtime.getRuntime().maxMemory(), Collector::collectAll);
         try {
             if (args.length > 0 && args[0].equals("node")) {
                 NativeFolder.require();

@@ -16,6 +16,7 @@ class NativeFolderTest {
         Process simulation = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:TieredStopAtLevel=1",
+                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                         "-Djava.io.tmpdir=" + home.resolve("missing"),
                         "-Duser.home=" + home,
                         "-cp",

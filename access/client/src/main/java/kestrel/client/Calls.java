@@ -1,5 +1,6 @@
 package kestrel.client;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -111,6 +112,7 @@ final class Calls {
     private final Runnable wake;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private final TreeMap<Long, Open> unsent = new TreeMap<>();
+    private final ArrayDeque<Open> dispensable = new ArrayDeque<>(0);
     /** When each partition last replied. */
     private final Map<Integer, Long> heardNanos = new HashMap<>();
 
@@ -142,6 +144,29 @@ final class Calls {
     <R extends Reply> CompletableFuture<R> make(IntSupplier partition, LongFunction<Call> call, Class<R> replyType) {
         return add(new Open(nextId(), partition, call.apply(nextId()), platform.nanos() + timeoutNanos), MAX_OPEN)
                 .thenApply(replyType::cast);
+    }
+
+    /** Gives false in place of an answer that is still missing after a failover's time, while the gateway lacks a partition. */
+    CompletableFuture<Boolean> makeUnlessAway(int partition, LongFunction<Call> call) {
+        Open made = new Open(nextId(), () -> partition, call.apply(nextId()), platform.nanos() + timeoutNanos);
+        dispensable.add(made);
+        return add(made, MAX_OPEN).thenApply(reply -> !(reply instanceof Reply.Failed));
+    }
+
+    /** Returns when to look again. */
+    private long dispense(long nowNanos) {
+        while (!dispensable.isEmpty()) {
+            Open call = dispensable.element();
+            if (open.containsKey(call.id)
+                    && (!gateway.lacksPartition()
+                            || nowNanos < call.deadlineNanos - timeoutNanos + Outages.AWAY_NANOS)) {
+                return nowNanos + Outages.AWAY_NANOS / 4;
+            }
+            if (open.containsKey(dispensable.remove().id)) {
+                remove(call).complete(new Reply.Failed(call.id, Reason.SHARD_RECOVERING));
+            }
+        }
+        return Agent.IDLE;
     }
 
     long nextId() {
@@ -305,10 +330,11 @@ final class Calls {
             Open late = open.firstEntry().getValue();
             remove(late).completeExceptionally(new ClientException(ClientException.TIMED_OUT, whyLate(late)));
         }
+        long due = dispense(nowNanos);
         if (open.isEmpty()) {
             return Agent.IDLE;
         }
-        long due = open.firstEntry().getValue().deadlineNanos;
+        due = Math.min(due, open.firstEntry().getValue().deadlineNanos);
         if (gateway.isImpaired() && open.size() > MAX_IN_FLIGHT) {
             makeRoom(nowNanos);
             due = Math.min(due, makeRoomNanos);

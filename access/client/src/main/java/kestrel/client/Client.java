@@ -394,10 +394,15 @@ public final class Client implements Agent {
      * client or to any other, and every notice and reversal so far.
      */
     public CompletableFuture<Void> sync() {
-        return progress()
+        return query(queries -> queries.progress(this::isNeededForSync))
                 .thenCompose(progress ->
                         syncs.await(Stream.concat(progress.appliedStamps().stream(), Stream.of(progress.laneStamp()))
                                 .toList()));
+    }
+
+    /** While one may be away, it does without the partitions that have none of its accounts. */
+    private boolean isNeededForSync(int partition) {
+        return !gateway.isImpaired() || accounts.mayBeIn(partition, markets().listing());
     }
 
     /** Completes once the listener has had each shard's events up to its stamp, such as another client's cursor has. Zero waits for none. */

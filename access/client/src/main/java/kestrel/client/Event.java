@@ -17,5 +17,9 @@ public enum Event {
     /** An operator has undone a trade. It repeats the fields of this account's {@link #FILL}, and comes after it. */
     REVERSAL,
     /** The account's protection has pulled its ladder on the pair. The {@link #DONE}s of the levels that were left follow. */
-    PULLED
+    PULLED,
+    /** A stop has been placed or replaced, and waits for a trade at its stop price. */
+    WAITING,
+    /** A stop enters its book, under a pair sequence number of its own. The events of a new order follow. */
+    TRIGGERED
 }

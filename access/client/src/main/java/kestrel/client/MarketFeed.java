@@ -13,8 +13,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import kestrel.platform.Address;
 import kestrel.protocol.History;
+import kestrel.protocol.PairState;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
+import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Update;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +53,12 @@ public final class MarketFeed implements AutoCloseable {
     /** When to dial, to ping, or to give up on the answer. */
     private long dueNanos = System.nanoTime();
 
-    private MarketFeed(ClientOptions options, List<URI> endpoints, List<String> pairs) {
+    private MarketFeed(ClientOptions options, List<URI> endpoints, List<String> pairs, boolean withOrders) {
         if (endpoints.isEmpty() || pairs.isEmpty()) {
             throw new IllegalArgumentException("a feed needs an HTTP endpoint and a pair");
         }
-        String path = "/v1/market?pairs=" + URLEncoder.encode(String.join(",", pairs), UTF_8);
+        String path = "/v1/market?pairs=" + URLEncoder.encode(String.join(",", pairs), UTF_8)
+                + (withOrders ? "&with_orders=true" : "");
         pairCount = pairs.stream().distinct().count();
         this.endpoints = List.copyOf(endpoints);
         streams = endpoints.stream().map(url -> stream(url, path, options)).toList();
@@ -73,7 +76,17 @@ public final class MarketFeed implements AutoCloseable {
      */
     public static MarketFeed open(ClientOptions options, List<URI> endpoints, List<String> pairs, Duration timeout)
             throws InterruptedException {
-        MarketFeed feed = new MarketFeed(options, endpoints, pairs);
+        return start(new MarketFeed(options, endpoints, pairs, false), timeout);
+    }
+
+    /** As {@link #open}, for a feed that also brings each book order by order. See {@link LocalOrders}. */
+    public static MarketFeed openWithOrders(
+            ClientOptions options, List<URI> endpoints, List<String> pairs, Duration timeout)
+            throws InterruptedException {
+        return start(new MarketFeed(options, endpoints, pairs, true), timeout);
+    }
+
+    private static MarketFeed start(MarketFeed feed, Duration timeout) throws InterruptedException {
         try {
             feed.first = feed.poll(timeout);
             if (feed.first == null) {
@@ -145,6 +158,8 @@ public final class MarketFeed implements AutoCloseable {
                 if (item instanceof Depth depth) {
                     history = depth.history();
                     started.add(depth.pair());
+                } else if (item instanceof PairNews news && news.notice().pair().state() == PairState.RELISTED) {
+                    started.remove(news.pair());
                 }
                 failuresInARow = 0;
                 silenceNanos = LEAST_SILENCE_NANOS;

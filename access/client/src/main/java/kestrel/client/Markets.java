@@ -113,6 +113,10 @@ public final class Markets {
         return fill.side == null ? "0" : amountText(pair(fill.pair).receivedAsset(fill.side), fill.fee);
     }
 
+    public String rebateText(Report fill) {
+        return fill.side == null ? "0" : amountText(pair(fill.pair).paidAsset(fill.side), fill.rebate);
+    }
+
     /** Empty only for a replace that locked more, on an account whose reports the client does not get. */
     public String lockedText(Report accepted) {
         if (accepted.locked == 0) {

@@ -29,7 +29,9 @@ import kestrel.protocol.funds.Fill;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetFrozen;
 import org.jspecify.annotations.Nullable;
@@ -151,11 +153,16 @@ final class Queries {
     }
 
     CompletableFuture<Reply.Progress> progress() {
-        CompletableFuture<Reply.Progress> all = calls.make(0, Call.ReadProgress::new, Reply.Progress.class);
-        for (int partition = 1; partition < partitions(); partition++) {
-            all = all.thenCombine(calls.make(partition, Call.ReadProgress::new, Reply.Progress.class), Queries::merge);
-        }
-        return all;
+        return progress(_ -> true);
+    }
+
+    /** Of all partitions, if none is wanted. */
+    CompletableFuture<Reply.Progress> progress(IntPredicate wanted) {
+        return IntStream.range(0, partitions())
+                .filter(wanted)
+                .mapToObj(partition -> calls.make(partition, Call.ReadProgress::new, Reply.Progress.class))
+                .reduce((one, other) -> one.thenCombine(other, Queries::merge))
+                .orElseGet(this::progress);
     }
 
     CompletableFuture<Long> cancelOrdersOfKey(String keyId) {
@@ -178,9 +185,18 @@ final class Queries {
                     if (decided.venueVersion() == Reply.Decided.DECLINED) {
                         throw new ClientException(ClientException.DECLINED, decided.whyDeclined());
                     }
-                    CompletableFuture<Venue> all = venue(0, decided.venueVersion());
-                    for (int partition = 1; partition < partitions(); partition++) {
-                        all = all.thenCombine(venue(partition, decided.venueVersion()), (first, _) -> first);
+                    CompletableFuture<Venue> all = venue(0, decided.venueVersion())
+                            .thenCompose(after -> CompletableFuture.allOf(IntStream.range(1, partitions())
+                                            .mapToObj(partition -> obeys(
+                                                    partition,
+                                                    decided.venueVersion(),
+                                                    operation.needs(partition, after)))
+                                            .toArray(CompletableFuture<?>[]::new))
+                                    .thenApply(_ -> after));
+                    if (operation instanceof RelistPair || operation instanceof DelistPair) {
+                        // This read waits for the shard, if that is up, so no later one shows the pair's orders.
+                        all = all.thenCompose(venue -> calls.make(0, Call.ReadPauses::new, Reply.Pauses.class)
+                                .thenApply(_ -> venue));
                     }
                     if (operation instanceof SetFrozen(long account, boolean frozen) && frozen) {
                         all = all.thenCompose(venue -> afterOwnerHas(account, venue));
@@ -192,6 +208,7 @@ final class Queries {
                 });
     }
 
+<<<<<<< HEAD
     /** An account that is moving belongs to a partition that is not listed yet, and that cancels nothing until it is. */
     private CompletableFuture<Venue> afterOwnerHas(long account, Venue venue) {
         int owner = venue.ownership().partitionOf(account);
@@ -201,6 +218,17 @@ final class Queries {
         return owner == 0
                 ? CompletableFuture.completedFuture(venue)
                 : venue(owner, venue.version()).thenApply(_ -> venue);
+=======
+    /** Whatever an absent partition sends the shards later comes after what they have passed by now. */
+    private CompletableFuture<?> obeys(int partition, long version, boolean isNeeded) {
+        if (isNeeded) {
+            return venue(partition, version);
+        }
+        return calls.makeUnlessAway(partition, id -> new Call.ReadVenue(id, version))
+                .thenCompose(answered -> answered
+                        ? CompletableFuture.completedFuture(true)
+                        : progress(first -> first == 0).thenApply(_ -> true));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** A partition answers no read of the two accounts until it has applied its part. */

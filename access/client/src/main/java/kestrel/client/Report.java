@@ -25,7 +25,7 @@ public final class Report {
     /** For {@code DONE}. */
     public @Nullable Outcome outcome;
 
-    /** Why an order ended as {@code expired}, unless it found nothing more within its price, or has a {@link #removal}. */
+    /** Why an order ended as {@code work_limit} or {@code expired}, unless it found nothing more within its price, or has a {@link #removal}. */
     public @Nullable Detail detail;
 
     /** For matching events; otherwise zero. */
@@ -34,11 +34,14 @@ public final class Report {
     /** The order's side. A cancel has none; a replace has one only where it is {@code ACCEPTED} and locks more. */
     public @Nullable Side side;
 
-    /** In ticks: of the request in an answer, of the order in {@code RESTING}, of the trade in {@code FILL}. */
+    /** In ticks: of the request in an answer, of the order in {@code RESTING}, {@code WAITING} and {@code TRIGGERED}, of the trade in {@code FILL}. */
     public long price;
 
     /** In lots: asked for in an answer, open in {@code RESTING}, traded in {@code FILL}. A mass cancel's {@code DONE} counts orders. */
     public long quantity;
+
+    /** For {@code RESTING}: the order's name in market data, until it loses its place. */
+    public long publicId;
 
     public long tradeSeq;
 
@@ -59,6 +62,9 @@ public final class Report {
 
     /** For a fill, in units of the asset received. */
     public long fee;
+
+    /** For a maker's fill: what its fee class has earned it, in units of the asset paid. */
+    public long rebate;
 
     /** For {@code ACCEPTED}: what the request added to the account's locks, in units of the asset paid. */
     public long locked;
@@ -88,7 +94,7 @@ public final class Report {
 
     /**
      * The order after this event, if it or the request that acts on it is tracked, or if it has traded and this is not its end as
-     * filled. The {@code DONE} of a tracked cancel or replace has its target's.
+     * filled. A stop has it until it enters its book. The {@code DONE} of a tracked cancel or replace has its target's.
      */
     public @Nullable OrderState order;
 
@@ -121,10 +127,12 @@ public final class Report {
         copy.price = price;
         copy.quantity = quantity;
         copy.tradeSeq = tradeSeq;
+        copy.publicId = publicId;
         copy.maker = maker;
         copy.inUncross = inUncross;
         copy.detail = detail;
         copy.fee = fee;
+        copy.rebate = rebate;
         copy.locked = locked;
         copy.lockedBase = lockedBase;
         copy.level = level;
@@ -166,10 +174,12 @@ public final class Report {
         price = 0;
         quantity = 0;
         tradeSeq = 0;
+        publicId = 0;
         maker = false;
         inUncross = false;
         detail = null;
         fee = 0;
+        rebate = 0;
         locked = 0;
         lockedBase = 0;
         level = false;

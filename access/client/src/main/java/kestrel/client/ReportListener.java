@@ -1,6 +1,7 @@
 package kestrel.client;
 
 import java.util.function.Supplier;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 
@@ -37,4 +38,7 @@ public interface ReportListener {
     default void onFailure(ClientException failure) {
         throw failure;
     }
+
+    /** A followed account's request has triggered stops, or the last of them has now had its events. */
+    default void onCascade(CascadeMark mark) {}
 }

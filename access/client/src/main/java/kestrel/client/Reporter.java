@@ -13,6 +13,7 @@ import kestrel.protocol.LevelList;
 import kestrel.protocol.Listing;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderField;
+import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
@@ -134,6 +135,8 @@ final class Reporter {
                     }
                     if (events.request.action == Action.REMOVE) {
                         onRemoval(attachment, in);
+                    } else if (events.request.isTriggered()) {
+                        onTriggered();
                     } else {
                         onRequest(attachment);
                     }
@@ -144,6 +147,7 @@ final class Reporter {
                 case TAKER_FILL -> fill(ofRequester(Event.FILL, events.request.order()), false);
                 case MAKER_FILL -> fill(ofMaker(Event.FILL), events.madeTrade);
                 case RESTING -> resting();
+                case CASCADE -> listener.onCascade(events.cascade());
                 case LADDER -> onLadder(events.ladder);
                 case DONE -> done();
             }
@@ -185,6 +189,7 @@ final class Reporter {
             report.price = fill.price();
             report.quantity = fill.quantity();
             report.fee = fill.fee();
+            report.rebate = fill.rebate();
             report.makerTotal = fill.maker() ? fill.total() : 0;
             report.shard = shard;
             report.position = cursor.position(shard) + 1;
@@ -300,6 +305,19 @@ final class Reporter {
         }
     }
 
+    /** Its request was answered when it began to wait, so these events are nobody's own, like a maker's. */
+    private void onTriggered() {
+        own = false;
+        tag = 0;
+        firstResult = false;
+        continued = false;
+        Request stop = events.request;
+        ofRequester(Event.TRIGGERED, stop.clientOrderId).order = OrderState.ofNew(stop);
+        report.price = stop.price;
+        report.quantity = stop.quantity;
+        listener.onReport(report);
+    }
+
     /** Short session numbers are reused, so an old event can carry this session's. */
     private Window.@Nullable Slot ownSlot(Attachment attachment) {
         Request request = events.request;
@@ -349,7 +367,7 @@ final class Reporter {
     }
 
     private void onLadder(LadderChange change) {
-        if (change.trip() != null) {
+        if (change.trip() != null || change.cause == LadderChange.Cause.FIRM) {
             onPulled(change);
             return;
         }
@@ -370,7 +388,9 @@ final class Reporter {
     }
 
     private void onPulled(LadderChange pull) {
-        listener.onReport(ofPull(Event.PULLED, pull, 0));
+        if (pull.trip() != null) {
+            listener.onReport(ofPull(Event.PULLED, pull, 0));
+        }
         for (LevelList level = pull.ended.rewind(); level.next(); ) {
             ofPull(Event.DONE, pull, level.quoteId);
             listener.onReport(describe(level));
@@ -392,6 +412,7 @@ final class Reporter {
         report.price = level.price;
         report.quantity = level.outcome == null ? level.open() : 0;
         report.outcome = level.outcome;
+        report.publicId = level.outcome == null ? level.publicId(report.pairSeq) : 0;
         report.order = level.filled == 0 ? null : level.state();
         return report;
     }
@@ -415,6 +436,7 @@ final class Reporter {
         fill.quantity = events.quantity;
         fill.tradeSeq = events.tradeSeq;
         fill.fee = events.fee;
+        fill.rebate = events.rebate;
         fill.tradeTimeMicros = fill.timeMicros;
         fill.maker = maker;
         fill.makerTotal = maker ? events.makerTotal : 0;
@@ -435,6 +457,7 @@ final class Reporter {
         report.price = fill.price();
         report.quantity = fill.quantity();
         report.fee = fill.fee();
+        report.rebate = fill.rebate();
         report.timeMicros = reversed.timeMicros();
         report.tradeTimeMicros = fill.timeMicros();
         report.shard = lane;
@@ -443,9 +466,11 @@ final class Reporter {
     }
 
     private void resting() {
-        ofRequester(Event.RESTING, events.request.order());
+        OrderState order = events.states.requester;
+        ofRequester(order != null && order.waits() ? Event.WAITING : Event.RESTING, events.request.order());
         report.price = events.request.price;
         report.quantity = events.quantity;
+        report.publicId = report.event == Event.RESTING ? events.publicId : 0;
         listener.onReport(report);
     }
 
@@ -487,7 +512,9 @@ final class Reporter {
         report.continued = continued;
         continued = false;
         report.lastResult = events.request.action == Action.NEW
-                ? event == Event.RESTING || (event == Event.DONE && events.subject == Subject.REQUEST)
+                ? event == Event.RESTING
+                        || event == Event.WAITING
+                        || (event == Event.DONE && events.subject == Subject.REQUEST)
                 : event == Event.DONE && events.subject == Subject.REQUEST;
         unfinished = !report.lastResult;
         return report;

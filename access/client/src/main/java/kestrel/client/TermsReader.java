@@ -2,6 +2,7 @@ package kestrel.client;
 
 import java.util.Objects;
 import kestrel.protocol.Action;
+import kestrel.protocol.Fingerprint;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class TermsReader {
     public enum Part {
         PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
+        STOP_PRICE(Reason.BAD_PRICE, Reason.OFF_TICK),
         QUANTITY(Reason.BAD_QUANTITY, Reason.OFF_LOT),
         MAX_SPEND(Reason.BAD_AMOUNT, Reason.BAD_AMOUNT),
         /** Of a protect, in place of its quantity. */
@@ -69,7 +71,13 @@ public final class TermsReader {
         if (request.action == Action.PROTECT) {
             return readProtect(request, stated, markets, pair);
         }
-        if (!request.market || stated.has(Part.PRICE)) {
+        boolean movesStop = request.action == Action.REPLACE && stated.has(Part.STOP_PRICE);
+        if (request.isStop() || movesStop) {
+            request.withStop(count(stated, Part.STOP_PRICE, pair == null ? null : markets.tickSize(pair.id())));
+        } else if (stated.has(Part.STOP_PRICE) && pair != null) {
+            fault = Reason.BAD_PRICE;
+        }
+        if (!(request.market || movesStop) || stated.has(Part.PRICE)) {
             request.price = count(stated, Part.PRICE, pair == null ? null : markets.tickSize(pair.id()));
         }
         request.quantity = count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
@@ -86,8 +94,26 @@ public final class TermsReader {
     public void require(Request request, Stated stated, Markets markets) {
         Reason reason = read(request, stated, markets);
         if (reason != null) {
-            throw new ClientException(reason, explain(request, reason));
+            throw new ClientException(reason, explain(request, stated, reason));
         }
+    }
+
+    /**
+     * For a request that has all its options, and in which {@link #read} has found a fault. Makes it one that funds rejects, unless it
+     * repeats one that was answered before its pair was listed or relisted.
+     */
+    public void keepFromActing(Request request, Stated stated, Markets markets) {
+        if (!UnlistedPair.isCode(request.pair) && markets.pair(request.pair).hasPredecessor()) {
+            Fingerprint.addEarlier(request, markets.listing(), copy -> read(copy, stated, markets) == null);
+        }
+        // A protect may have a quantity of zero.
+        request.quantity = request.action == Action.PROTECT ? -1 : 0;
+        request.maxSpend = 0;
+    }
+
+    /** Whether funds' answer to such a request says that no earlier copy stands in the way of naming the fault. */
+    public static boolean upholdsFault(Report answer) {
+        return answer.event == Event.REJECTED && answer.reason != Reason.REPEATED && answer.reason != Reason.TOO_OLD;
     }
 
     private @Nullable Reason readProtect(Request protect, Stated stated, Markets markets, @Nullable Pair pair) {
@@ -113,7 +139,7 @@ public final class TermsReader {
         return Math.max(0, count);
     }
 
-    private String explain(Request request, Reason reason) {
+    private String explain(Request request, Stated stated, Reason reason) {
         if (reason == Reason.OVERFLOW) {
             return "the " + (request.action == Action.NEW ? "order" : Words.of(request.action)) + " is too large";
         }
@@ -122,11 +148,17 @@ public final class TermsReader {
                     + faultyStep.size().toPlainString();
         }
         return switch (reason) {
-            case BAD_PRICE -> "a market order has no price";
+            case BAD_PRICE ->
+                stated.has(Part.STOP_PRICE) && !request.isStop()
+                        ? "only a stop has a stop_price"
+                        : "a market order has no price";
             case BAD_TIME -> "a protect has a window of 1 to " + Quotes.MAX_WINDOW_MILLIS + " ms";
             case BAD_QUANTITY -> "a protect has a quantity or a value, and not both";
             case BAD_TIF -> "a market order is ioc";
-            default -> "only a market buy has a max_spend";
+            default ->
+                TermsCheck.lacksMaxSpend(request)
+                        ? "a stop_market buy needs a max_spend"
+                        : "only a market buy has a max_spend";
         };
     }
 }

@@ -42,11 +42,20 @@ public final class TextBuffer {
     }
 
     /** For text that is known to be ASCII. */
-    @SuppressWarnings("deprecation") // The one way to copy a string's bytes in bulk without allocating.
     public TextBuffer ascii(String text) {
         reserve(text.length());
-        text.getBytes(0, text.length(), bytes, size);
-        size += text.length();
+        size = Bytes.putAscii(bytes, size, text);
+        return this;
+    }
+
+    /** As {@link #ascii}, in double quotes. */
+    public TextBuffer quoted(String text) {
+        reserve(text.length() + 2);
+        byte[] to = bytes;
+        to[size] = '"';
+        int end = Bytes.putAscii(to, size + 1, text);
+        to[end] = '"';
+        size = end + 1;
         return this;
     }
 

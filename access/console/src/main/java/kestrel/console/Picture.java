@@ -61,8 +61,9 @@ final class Picture {
                         .forEach(mark -> committedMicros.merge(mark.label(), mark.value(), Math::max));
             }
         }
-        // A shard can go no further than the slowest partition.
-        frontierMicros = committedMicros.values().stream().min(Long::compare).orElse(0L);
+        // A shard can go no further than its input.
+        frontierMicros = committedMicros.getOrDefault(
+                venue.listing().partitions() > 1 ? ServiceNames.ORDER : ServiceNames.funds(0), 0L);
     }
 
     void write(Json out) {
@@ -151,7 +152,7 @@ final class Picture {
                 .map(Reading::label)
                 .collect(Collectors.toSet());
         out.name("pairs").array();
-        for (Pair pair : ListingRules.asTraded(venue.listing()).pairs()) {
+        for (Pair pair : ListingRules.asTraded(venue.listing()).latestPairs()) {
             boolean paused = pauses.contains(pair.name());
             out.object().text("name", pair.name()).flag("paused", paused);
             PairState ifPaused = Phase.BREAKER.shown(pair.state());
@@ -175,8 +176,14 @@ final class Picture {
     private void writeProcess(ProcessSpec process, Json out) {
         String name = process.name();
         Vitals vitals = vitalsOf(name);
+<<<<<<< HEAD
         beginProcess(process, out);
         out.text("address", process.address().toString()).number("partition", process.partition());
+=======
+        out.object().text("name", name).word("role", process.role()).word("state", stateOf(name));
+        out.text("address", process.address().toString())
+                .number("partition", process.keepsOrderLog() ? -1 : process.partition());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Address http = process.endpoints().http();
         if (http != null) {
             out.text("console", urls.apply(http));

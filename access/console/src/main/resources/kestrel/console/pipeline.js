@@ -37,7 +37,7 @@ function card(process, rates, unseen, partitioned) {
     html('div', {class: 'name'},
       html('b', {}, process.name),
       process.leader === true && html('span', {class: 'tag'}, 'leader'),
-      partitioned && process.role === 'funds' && html('span', {class: 'hint'}, `partition ${process.partition}`),
+      partitioned && process.role === 'funds' && html('span', {class: 'hint'}, process.partition < 0 ? 'order log' : `partition ${process.partition}`),
       process.shards > 0 && html('span', {class: 'hint'}, plural(process.shards, 'shard')),
       html('span', {class: 'state'}, STATE_WORDS[state] ?? state)),
     !isOutline && html('dl', {}, facts(process, rates)),

@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecRestatementReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
@@ -17,8 +18,10 @@ import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderState;
+import kestrel.protocol.OrderType;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
 
@@ -46,6 +49,15 @@ final class Execution {
 
     /** Added to the stored status when {@link #firstTrade} follows. Releases before 0.6.0 kept none. */
     private static final int TRADED = 0x80;
+
+    /** Stored in place of the flag for {@link #maker} when a rebate follows. */
+    private static final int REBATED = 2;
+
+    /** Added to the stored side when {@link #keptPublicId} follows. */
+    private static final int KEPT_PLACE = 2;
+
+    /** Added to the stored side since release 0.6.0. An earlier one's report had no SecondaryOrderID, so its resend has none. */
+    private static final int HAS_PUBLIC_ID = 4;
 
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
@@ -76,12 +88,15 @@ final class Execution {
 
     /** For a new order or a replace. */
     long locked;
+    /** For a replace that has kept its order's place. Any other order that comes to rest has the id that its {@link #pairSeq} gives. */
+    long keptPublicId;
 
     // For a trade.
     long tradeSeq;
     long lastPrice;
     long lastQuantity;
     long fee;
+    long rebate;
     boolean maker;
 
     /** For a trade cancel. */
@@ -93,6 +108,7 @@ final class Execution {
     int count;
 
     private int flags;
+    private boolean hasPublicId;
 
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
@@ -105,6 +121,7 @@ final class Execution {
         status = openStatus(state);
         pairSeq = 0;
         firstTrade = 0;
+        keptPublicId = 0;
         flags = 0;
         timeMicros = 0;
         origClOrdId = "";
@@ -115,7 +132,7 @@ final class Execution {
     void setCause(Report event) {
         pairSeq = event.pairSeq;
         timeMicros = event.timeMicros;
-        Detail detail = type == ExecTypeValues.Expired ? event.detail : null;
+        Detail detail = type == ExecTypeValues.Expired || type == ExecTypeValues.Canceled ? event.detail : null;
         flags = (event.inUncross ? IN_UNCROSS : 0) | (detail == null ? 0 : (detail.ordinal() + 1) << DETAIL_SHIFT);
     }
 
@@ -124,6 +141,7 @@ final class Execution {
         lastPrice = fill.price;
         lastQuantity = fill.quantity;
         fee = fill.fee;
+        rebate = fill.rebate;
         maker = fill.maker;
     }
 
@@ -168,14 +186,17 @@ final class Execution {
         return record;
     }
 
-    void write(Encoder out, long madeMillis) {
+    void write(Encoder out, Baseline baseline, long madeMillis) {
         out.u8(timeMicros == 0 ? type : type | TIMED)
                 .u8(firstTrade == 0 ? status : status | TRADED)
                 .varint(account)
-                .varint(orderId)
+                .varint(orderId ^ baseline.id)
                 .varint(pair)
                 .varint(pairSeq)
-                .code(side);
+                .u8(side.ordinal() | HAS_PUBLIC_ID | (keptPublicId == 0 ? 0 : KEPT_PLACE));
+        if (keptPublicId != 0) {
+            out.signed(keptPublicId);
+        }
         if (timeMicros != 0) {
             out.signed(TimeUnit.MILLISECONDS.toMicros(madeMillis) - timeMicros);
         }
@@ -185,16 +206,13 @@ final class Execution {
         if (firstTrade != 0) {
             out.varint(firstTrade);
         }
-        order.write(out);
-        out.text(origClOrdId).text(reason);
+        baseline.writeName(order.label(), orderId, out);
+        order.writeAmounts(out);
+        baseline.writeName(origClOrdId, orderId, out);
+        baseline.writeName(reason, orderId, out);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
-            case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
-                out.varint(tradeSeq)
-                        .varint(lastPrice)
-                        .varint(lastQuantity)
-                        .varint(fee)
-                        .flag(maker);
+            case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> writeTrade(out);
             case ExecTypeValues.OrderStatus ->
                 out.text(statusRequestId).varint(index).varint(count);
             default -> {}
@@ -202,22 +220,30 @@ final class Execution {
         out.u8((flags & ~(WORKING | POSS_RESEND)) | (level ? LEVEL : 0));
     }
 
-    void read(Decoder in, long madeMillis) {
+    private void writeTrade(Encoder out) {
+        out.varint(tradeSeq).varint(lastPrice).varint(lastQuantity).varint(fee);
+        var _ = rebate == 0 ? out.flag(maker) : out.u8(REBATED).varint(rebate);
+    }
+
+    void read(Decoder in, Baseline baseline, long madeMillis) {
         int stored = in.u8();
         type = (char) (stored & ~TIMED);
         int storedStatus = in.u8();
         status = (char) (storedStatus & ~TRADED);
         account = in.varint();
-        orderId = in.varint();
+        orderId = in.varint() ^ baseline.id;
         pair = in.count();
         pairSeq = in.varint();
-        side = in.code(SIDES);
+        int storedSide = in.u8();
+        side = SIDES[storedSide & 1];
+        hasPublicId = (storedSide & HAS_PUBLIC_ID) != 0;
+        keptPublicId = (storedSide & KEPT_PLACE) == 0 ? 0 : in.signed();
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
-        order = OrderState.read(in);
-        origClOrdId = in.text();
-        reason = in.text();
+        order = OrderState.readAfter(baseline.readName(orderId, in), in);
+        origClOrdId = baseline.readName(orderId, in);
+        reason = baseline.readName(orderId, in);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {
@@ -225,7 +251,9 @@ final class Execution {
                 lastPrice = in.varint();
                 lastQuantity = in.varint();
                 fee = in.varint();
-                maker = in.flag();
+                int liquidity = in.u8();
+                maker = liquidity != 0;
+                rebate = liquidity == REBATED ? in.varint() : 0;
             }
             case ExecTypeValues.OrderStatus -> {
                 statusRequestId = in.text();
@@ -270,10 +298,14 @@ final class Execution {
                 .put(FIX44Tags.Side, code(side));
         // An order that was placed in a gap may end before its terms are known.
         if (order.total() != 0) {
-            wire.put(FIX44Tags.OrderQty, order.total(), lot).put(FIX44Tags.OrdType, order.price() == 0 ? '1' : '2');
+            wire.put(FIX44Tags.OrderQty, order.total(), lot)
+                    .put(FIX44Tags.OrdType, Terms.codeOf(OrderType.of(order.price() == 0, order.waits())));
         }
         if (order.price() != 0) {
             wire.put(FIX44Tags.Price, order.price(), tick);
+        }
+        if (order.waits()) {
+            wire.put(FIX44Tags.StopPx, order.stopPrice(), tick);
         }
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
@@ -283,6 +315,11 @@ final class Execution {
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
         if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');
+            if (hasPublicId) {
+                wire.put(FIX44Tags.SecondaryOrderID, keptPublicId != 0 ? keptPublicId : PublicIds.ofOrder(pairSeq));
+            }
+        } else if (order.waits() && !ended) {
+            wire.put(FIX44Tags.WorkingIndicator, 'N');
         }
         TextBuffer text = wire.text().ascii(reason);
         if (type == ExecTypeValues.New
@@ -309,11 +346,23 @@ final class Execution {
                 wire.put(FIX44Tags.LastPx, lastPrice, tick).put(FIX44Tags.LastQty, lastQuantity, lot);
                 wire.put(FIX44Tags.Commission, fee, markets.unitSize(received)).put(FIX44Tags.CommType, '3');
                 wire.put(FIX44Tags.CommCurrency, markets.asset(received).name());
+                if (rebate != 0) {
+                    renderRebate(wire, markets, market.paidAsset(side));
+                }
             }
             case ExecTypeValues.OrderStatus -> renderStatusRequest(wire);
+            case ExecTypeValues.Restated ->
+                wire.put(FIX44Tags.ExecRestatementReason, (long) ExecRestatementReasonValues.Market);
             case ExecTypeValues.Rejected -> wire.put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder);
             default -> {}
         }
+    }
+
+    /** As a negative exchange fee, since it is in another currency than the commission. */
+    private void renderRebate(Wire wire, Markets markets, int asset) {
+        wire.put(FIX44Tags.NoMiscFees, 1L)
+                .put(FIX44Tags.MiscFeeAmt, wire.text().put('-').multiple(rebate, markets.unitSize(asset)));
+        wire.put(FIX44Tags.MiscFeeCurr, markets.asset(asset).name()).put(FIX44Tags.MiscFeeType, '4');
     }
 
     private void renderStatusRequest(Wire wire) {
@@ -335,7 +384,7 @@ final class Execution {
         }
         text.number(pair).put('.').number(pairSeq).put('.');
         return switch (type) {
-            case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
+            case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Restated -> text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
             default -> name(text.put('D'));

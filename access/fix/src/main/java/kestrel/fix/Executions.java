@@ -9,6 +9,7 @@ import kestrel.client.Report;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
@@ -50,7 +51,8 @@ final class Executions {
     static OrderState labelled(OrderState state, String label) {
         return label.equals(state.label())
                 ? state
-                : new OrderState(label, state.price(), state.total(), state.filled(), state.filledValue());
+                : new OrderState(
+                        label, state.price(), state.total(), state.filled(), state.filledValue(), state.stopPrice());
     }
 
     void onEvent(Report event) {
@@ -95,7 +97,7 @@ final class Executions {
     /** Whether the event is about an order of this session's whose first events are gone. */
     private boolean wasPlacedInGap(Report event, @Nullable Request cause) {
         return store.tableState() != TableState.EXACT
-                && (cause == null || cause.action != Action.NEW)
+                && (cause == null || cause.action != Action.NEW || cause.isTriggered())
                 && event.order != null
                 && !event.order.label().isEmpty()
                 && store.sent.labelOf(event.account, event.clientOrderId) != null;
@@ -136,16 +138,18 @@ final class Executions {
     private void begin(Report event, Request request) {
         pair = event.pair;
         pairSeq = event.pairSeq;
-        own = !dropCopy && (event.own || store.isOwn(request, event.continued));
+        // A stop that enters is known by its row, as a maker is.
+        own = !dropCopy && !request.isTriggered() && (event.own || store.isOwn(request, event.continued));
         announced = event.continued;
         lastReport = NO_REPORT;
         if (event.continued
                 || request.action != Action.NEW
+                || request.isTriggered()
                 || !(own || dropCopy)
                 || orders.hasHad(orders.find(request.account, request.clientOrderId, pair), event.position)) {
             return;
         }
-        OrderState state = new OrderState(request.options.label(), request.price, request.quantity, 0, 0);
+        OrderState state = OrderState.ofNew(request);
         if (own || !request.options.isTracked()) {
             orders.putPlaced(request, state);
         }
@@ -217,10 +221,15 @@ final class Executions {
             if (!dropCopy) {
                 store.ended.note(execution);
             }
-        } else if (lastReport != NO_REPORT) {
+        } else if (event.event == Event.TRIGGERED) {
+            execution.start(ExecTypeValues.Restated, account, id, event.pair, side, named).reason =
+                    Words.of(event.event);
+            position = send(event);
+        } else if (lastReport != NO_REPORT && event.event == Event.RESTING) {
             store.markWorking(lastReport);
         }
-        boolean changed = event.event == Event.FILL || (amends && event.event == Event.RESTING);
+        boolean changed =
+                event.event == Event.FILL || event.event == Event.TRIGGERED || (amends && event.event != Event.DONE);
         if (changed
                 && (held || (dropCopy && (state.filled() > 0 || state.label().isEmpty())))) {
             // A replace does not give a plain order a label.
@@ -245,10 +254,12 @@ final class Executions {
         announced = true;
         long lots = lotsOf(event);
         long value = after.filledValue() == Long.MAX_VALUE ? 0 : Math.max(0, after.filledValue() - lots * event.price);
-        OrderState state = new OrderState(after.label(), after.price(), after.total(), after.filled() - lots, value);
+        OrderState state = new OrderState(
+                after.label(), after.price(), after.total(), after.filled() - lots, value, after.stopPrice());
         execution.start(ExecTypeValues.Replaced, event.account, event.clientOrderId, pair, side, state);
         execution.origClOrdId = before;
         execution.locked = replace.locked;
+        execution.keptPublicId = event.publicId == PublicIds.ofOrder(event.pairSeq) ? 0 : event.publicId;
         lastReport = send(event);
     }
 

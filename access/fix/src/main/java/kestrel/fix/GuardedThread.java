@@ -68,7 +68,14 @@ final class GuardedThread implements DoorThread {
         return thread.connect(options, new ReportListener() {
             @Override
             public void onReport(Report report) {
-                run(() -> listener.onReport(report));
+                // As in run, without an object for each report.
+                try {
+                    if (!broken) {
+                        listener.onReport(report);
+                    }
+                } catch (RuntimeException e) {
+                    onBug(e);
+                }
             }
 
             @Override

@@ -17,6 +17,7 @@ import kestrel.client.ClientException;
 import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
+import kestrel.client.TermsReader;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Support;
@@ -140,7 +141,7 @@ final class OrderEntry {
                 finish(ticket, true);
             }
         } catch (ClientException e) {
-            denyTerms(ticket, requireNonNull(e.reason()));
+            deny(ticket, requireNonNull(e.reason()));
         } catch (Denied e) {
             deny(ticket, e.reason);
         } catch (InvalidField e) {
@@ -166,7 +167,9 @@ final class OrderEntry {
                 onDecided(ticket, answer.account, null);
             }
             case REFUSED, REJECTED -> {
-                if (answer.fate != null && ticket.possDup) {
+                if (ticket.badTerms != null && TermsReader.upholdsFault(answer)) {
+                    deny(ticket, ticket.badTerms);
+                } else if (answer.fate != null && ticket.possDup) {
                     onResentDenied(ticket, answer.account, Reason.REPEATED, answer.fate);
                 } else {
                     onDenied(ticket, answer.account, requireNonNull(answer.reason));
@@ -218,7 +221,11 @@ final class OrderEntry {
         switch (ticket.type.charAt(0)) {
             case FIX44MsgTypes.NewOrderSingle -> {
                 Terms.readOrder(message, ticket, markets, request, options);
-                place(ticket);
+                if (ticket.badTerms == null) {
+                    place(ticket);
+                } else {
+                    offer(ticket, request);
+                }
             }
             case FIX44MsgTypes.OrderCancelRequest -> {
                 request.cancel(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target);
@@ -327,7 +334,7 @@ final class OrderEntry {
 
     /** Funds forgets a replace's ClOrdID in time, although its order still goes by it. */
     private boolean reusesName(Ticket ticket) {
-        return store.orders.isAlias(ticket.account, ticket.id)
+        return store.names.isCurrent(ticket.account, ticket.id)
                 && !((ticket.possDup || ticket.possResend)
                         && ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)
                         && store.orders.resolve(ticket.account, ticket.id) == ticket.target);
@@ -426,20 +433,6 @@ final class OrderEntry {
         offer(ticket, request);
     }
 
-    /** An earlier sending may have come before its pair was listed, and keeps that answer. */
-    private void denyTerms(Ticket ticket, Reason reason) {
-        if ((ticket.possDup || ticket.possResend) && "DG".contains(ticket.type)) {
-            undecided.add(ticket);
-            askFate(
-                    ticket,
-                    ticket.account,
-                    0,
-                    first -> deny(ticket, first.reason() == Reason.UNKNOWN_PAIR ? Reason.UNKNOWN_PAIR : reason));
-        } else {
-            deny(ticket, reason);
-        }
-    }
-
     /** For what the door turns down by what it knows now, which a first copy may not have met. */
     private void turnDown(Ticket ticket, Reason reason) {
         undecided.add(ticket);
@@ -464,7 +457,7 @@ final class OrderEntry {
                     .fields()
                     .with(OrderField.TARGET_NAME, ticket.origClOrdId.getBytes(StandardCharsets.US_ASCII))));
         }
-        if (next.action == Action.NEW) {
+        if (next.action == Action.NEW && ticket.badTerms == null) {
             store.names.remove(next.account, next.clientOrderId);
             ticket.sent = store.sent.add(next);
         }

@@ -2,7 +2,6 @@ package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +33,6 @@ import kestrel.state.RecordTable;
  * <ul>
  *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it trades, or
  *       because it has fills, which may be reversed;
- *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
  *
@@ -70,6 +69,9 @@ final class OrderTable {
 
     private static final int FIELDS = 9;
 
+    /** Its label's length (high half) and slot among the {@link #labels}. It is not stored. */
+    private static final int LABEL = FIELDS;
+
     /** A label's characters, eight to a field. */
     private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
 
@@ -93,7 +95,7 @@ final class OrderTable {
 
     private final Tape tape;
     private final SentOrders sent;
-    private final PassingNames names;
+    final Aliases aliases;
     private final boolean hasAliases;
     private final RecordTable rows;
     /** Of the orders whose label is not their own number. */
@@ -102,17 +104,22 @@ final class OrderTable {
     /** The rows that have been written since a gap last hid their orders' events. Not on the tape. */
     private final BitSet current = new BitSet();
 
+    private final byte[] text = new byte[RequestOptions.MAX_LABEL_CHARS];
     private int orders;
     private int twins;
 
-    OrderTable(Tape tape, SentOrders sent, PassingNames names, boolean hasAliases, long salt) {
-        this.names = names;
+    // A name is mostly asked about several times in a row.
+    private String lastHashed = "";
+    private long lastHash = Ids.hash("");
+
+    OrderTable(Tape tape, SentOrders sent, LongSupplier nextSeq, boolean hasAliases, long salt) {
         this.hasAliases = hasAliases;
         this.sent = sent;
         this.tape = tape;
         Memory memory = new Memory();
-        rows = memory.newTable(FIELDS);
+        rows = memory.newTable(LABEL + 1);
         labels = memory.newTable(LABEL_FIELDS);
+        aliases = new Aliases(tape, nextSeq, memory);
         memory.salt(salt);
     }
 
@@ -152,7 +159,7 @@ final class OrderTable {
 
     /** About the most that a restatement takes. */
     long tapeBytes() {
-        return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
+        return ((long) rows.size() + aliases.current()) * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
     }
 
     /** The row of an order, or {@code NONE}. */
@@ -177,24 +184,30 @@ final class OrderTable {
         if (number > 0) {
             return number;
         }
-        long wide = Ids.hash(clOrdId);
-        return rows.find(account, wide) == NONE && names.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
+        if (!clOrdId.equals(lastHashed)) {
+            lastHashed = clOrdId;
+            lastHash = Ids.hash(clOrdId);
+        }
+        long wide = lastHash;
+        return rows.find(account, wide) == NONE && aliases.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
     }
 
     /** The id of the order that a client means by this one. */
     long resolve(long account, long id) {
-        int row = rows.find(account, id);
-        long order = row == NONE ? names.orderOf(account, id) : rows.get(row, ORDER);
-        return order == 0 ? id : order;
+        long order = aliases.orderOf(account, id);
+        return order == 0 || rows.find(account, id) != NONE ? id : order;
     }
 
     /** The same for a ClOrdID. One that only shares its hash with an order's name gets an id that no order has. */
     long named(long account, String clOrdId) {
         long id = idOf(account, clOrdId);
         long order = resolve(account, id);
+        if (Ids.numberOf(clOrdId) > 0) {
+            return order;
+        }
         int row = find(account, order);
         String name = row == NONE ? sent.labelOf(account, order) : label(row);
-        if (name == null || name.equals(clOrdId) || Ids.numberOf(clOrdId) > 0) {
+        if (name == null || name.equals(clOrdId)) {
             return order;
         }
         boolean isAnothers = (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0)
@@ -203,14 +216,9 @@ final class OrderTable {
         return isAnothers ? Ids.hash(clOrdId) : order;
     }
 
-    boolean isAlias(long account, long id) {
-        int row = rows.find(account, id);
-        return row != NONE && !isOrder(row);
-    }
-
     /** Whether an order that is open, or on its way, goes by this id. */
     boolean isInUse(long account, long id) {
-        return rows.find(account, id) != NONE || sent.labelOf(account, id) != null;
+        return rows.find(account, id) != NONE || aliases.isCurrent(account, id) || sent.labelOf(account, id) != null;
     }
 
     /** Whether the order can go by this label. Another API may give it one that the session has for another order. */
@@ -339,7 +347,7 @@ final class OrderTable {
             firstName = checkOf(oldLabel);
         }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
-        int row = put(account, key, id);
+        int row = put(old != NONE ? old : rows.find(account, key), account, key, id);
         current.set(row);
         rows.set(row, MARKET, (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0));
         rows.set(row, PRICE, state.price());
@@ -349,8 +357,8 @@ final class OrderTable {
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
         rows.set(row, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
-        putLabel(account, key, state.label());
-        log(row);
+        putLabel(row, state.label());
+        log(row, state.label());
         if (renamed) {
             retireAlias(account, oldLabel, id);
             putAlias(account, state.label(), id);
@@ -360,7 +368,7 @@ final class OrderTable {
     /** Releases before 0.6.0 kept no value for a plain order's fills, but its row has one if it has had all those before this. */
     OrderState valued(OrderState state, int row, long price, long lots) {
         long filled = rows.get(row, FILLED);
-        if (state.filledValue() != 0 || filled + lots != state.filled()) {
+        if (state.filled() == 0 || state.filledValue() != 0 || filled + lots != state.filled()) {
             return state;
         }
         long value = OrderState.valueAfter(filled, rows.get(row, VALUE), price, lots);
@@ -373,56 +381,38 @@ final class OrderTable {
                 .mapToObj(this::orderOf)
                 .filter(hasEnded)
                 .collect(Collectors.toSet());
-        slots().filter(row -> ended.contains(orderOf(row))).forEach(row -> {
-            if (isOrder(row)) {
-                remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER));
-            } else {
-                retire(row);
-            }
-        });
+        aliases.retireAll((order, _) -> ended.contains(order));
+        slots().filter(row -> ended.contains(orderOf(row))).forEach(this::remove);
     }
 
     /** Does nothing if the label's id is in use. */
     void putAlias(long account, String label, long order) {
         long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
-        if (id != order && rows.find(account, id) == NONE) {
-            log(put(account, id, order));
-            names.remove(account, id);
+        if (id != order && rows.find(account, id) == NONE && !aliases.isCurrent(account, id)) {
+            aliases.makeCurrent(account, id, order);
         }
     }
 
     /** Earlier releases made an alias as a replace was sent, and could leave it behind. */
     void retireStrayAliases() {
-        slots().filter(row -> rows.keyB(row) != GUARD && !isOrder(row)).forEach(alias -> {
-            long account = rows.keyA(alias);
-            int order = find(account, rows.get(alias, ORDER));
-            if (order == NONE || idOf(account, nameOf(order)) != rows.keyB(alias)) {
-                retire(alias);
-            }
+        aliases.retireAll((order, id) -> {
+            int row = find(order.account, order.order);
+            return row == NONE || idOf(order.account, nameOf(row)) != id;
         });
     }
 
     private void retireAlias(long account, String label, long order) {
-        int row = hasAliases && !label.isEmpty() ? rows.find(account, idOf(account, label)) : NONE;
-        if (row != NONE && !isOrder(row) && rows.get(row, ORDER) == order) {
-            retire(row);
+        long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
+        if (id != order && aliases.isCurrent(account, id) && aliases.orderOf(account, id) == order) {
+            aliases.retire(account, id, order);
         }
     }
 
-    private void retire(int alias) {
-        Id order = orderOf(alias);
-        long id = rows.keyB(alias);
-        remove(order.account, id, order.order);
-        names.retire(order.account, id, order.order);
-    }
-
-    /** Removes the row of that id, if it is the order's own or one of its aliases. */
-    private void remove(long account, long id, long order) {
-        int row = rows.find(account, id);
-        if (row != NONE && rows.get(row, ORDER) == order) {
-            drop(row);
-            tape.begin(TapeRecord.ROW_GONE).varint(account).varint(id);
+    private void remove(int row) {
+        if (row != NONE) {
+            tape.begin(TapeRecord.ROW_GONE).varint(rows.keyA(row)).varint(rows.keyB(row) ^ tape.baseline().id);
             tape.finish();
+            drop(row);
         }
     }
 
@@ -430,17 +420,16 @@ final class OrderTable {
     void removeOrder(long account, long id, int pair) {
         int row = find(account, id, pair);
         if (row != NONE) {
-            long key = rows.keyB(row);
             retireAlias(account, label(row), id);
-            remove(account, key, id);
+            remove(row);
         }
     }
 
     void setGuarded(long account, boolean guarded) {
         if (guarded) {
-            log(put(account, GUARD, GUARD));
+            log(put(rows.find(account, GUARD), account, GUARD, GUARD), "");
         } else {
-            remove(account, GUARD, GUARD);
+            remove(rows.find(account, GUARD));
         }
     }
 
@@ -458,46 +447,70 @@ final class OrderTable {
     void retain(List<OpenOrder> open, LongPredicate accounts) {
         Set<Id> kept = new HashSet<>();
         open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
+        aliases.retireAll((order, _) -> !accounts.test(order.account) && !kept.contains(order));
         slots().filter(row -> rows.keyB(row) != GUARD && !accounts.test(rows.keyA(row)) && !kept.contains(orderOf(row)))
                 .forEach(this::drop);
     }
 
-    /** Writes rows again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
+    /** Writes rows and aliases again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
     int restate(int firstRow, long bytes) {
         long start = tape.end();
+        int limit = Math.max(rows.slotLimit(), aliases.rows.slotLimit());
         int row = firstRow;
-        for (; row < rows.slotLimit() && tape.end() - start < bytes; row++) {
+        for (; row < limit && tape.end() - start < bytes; row++) {
             if (rows.inUse(row)) {
-                log(row);
+                log(row, label(row));
+            }
+            if (aliases.rows.inUse(row)) {
+                aliases.log(row);
             }
         }
-        return row < rows.slotLimit() ? row : NONE;
+        return row < limit ? row : NONE;
     }
 
     /** Takes a record of the tape as it is loaded. */
     void load(TapeRecord kind, Decoder in, int format) {
-        if (kind == TapeRecord.RESTATEMENT) {
-            slots().forEach(this::drop);
-        } else if (kind == TapeRecord.ROW) {
-            long account = in.varint();
-            long id = in.varint();
-            int row = put(account, id, id ^ in.varint());
-            for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
-                rows.set(row, field, in.varint());
+        switch (kind) {
+            case RESTATEMENT -> {
+                slots().forEach(this::drop);
+                aliases.clear();
             }
-            putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
-        } else if (kind == TapeRecord.ROW_GONE) {
-            drop(rows.find(in.varint(), in.varint()));
+            case NAME -> aliases.load(in);
+            case ROW -> loadRow(in, format);
+            case ROW_GONE -> loadEnd(in.varint(), in.varint() ^ tape.baselineRead().id);
+            default -> {}
         }
     }
 
-    private int put(long account, long id, long order) {
+    private void loadRow(Decoder in, int format) {
+        long account = in.varint();
+        long id = in.varint() ^ tape.baselineRead().id;
+        long order = id ^ in.varint();
+        if (id > 0 && order != id) {
+            aliases.loadRow(account, id, order);
+            return;
+        }
+        int row = put(rows.find(account, id), account, id, order);
+        for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
+            rows.set(row, field, in.varint());
+        }
+        putLabel(row, in.hasRemaining() ? tape.baselineRead().readName(0, in) : "");
+    }
+
+    private void loadEnd(long account, long id) {
+        if (rows.find(account, id) == NONE && aliases.isCurrent(account, id)) {
+            aliases.drop(aliases.rows.find(account, id));
+        }
         drop(rows.find(account, id));
-        int row = rows.insert(account, id);
+    }
+
+    /** {@code old} is the row that has the key, if any. */
+    private int put(int old, long account, long id, long order) {
+        int row = old != NONE ? old : rows.insert(account, id);
         rows.set(row, ORDER, order);
-        if (isOrder(row)) {
-            orders++;
-            twins += id < 0 ? 1 : 0;
+        if (id != GUARD) {
+            orders += old == NONE ? 1 : 0;
+            twins += old == NONE && id < 0 ? 1 : 0;
             sent.onRowWritten(account, order);
         }
         return row;
@@ -507,10 +520,7 @@ final class OrderTable {
         if (row != NONE) {
             orders -= isOrder(row) ? 1 : 0;
             twins -= rows.keyB(row) < 0 ? 1 : 0;
-            int label = labelRow(row);
-            if (label != NONE) {
-                labels.remove(label);
-            }
+            putLabel(row, "");
             rows.remove(row);
         }
     }
@@ -519,37 +529,32 @@ final class OrderTable {
         return new Id(rows.keyA(row), rows.get(row, ORDER));
     }
 
-    private int labelRow(int row) {
-        return labels.size() == 0 ? NONE : labels.find(rows.keyA(row), rows.keyB(row));
-    }
-
-    private void putLabel(long account, long id, String label) {
-        if (!label.isEmpty() && Ids.numberOf(label) != id) {
-            int row = labels.insert(account, id);
-            byte[] bytes = Arrays.copyOf(label.getBytes(StandardCharsets.US_ASCII), RequestOptions.MAX_LABEL_CHARS);
+    private void putLabel(int row, String label) {
+        int slot = (int) rows.get(row, LABEL);
+        if (!label.isEmpty() && Ids.numberOf(label) != rows.keyB(row)) {
+            slot = slot != NONE ? slot : labels.insert(row, 0);
+            Arrays.fill(text, Bytes.putAscii(text, 0, label), text.length, (byte) 0);
             for (int field = 0; field < LABEL_FIELDS; field++) {
-                labels.set(row, field, Bytes.getLong(bytes, field * Long.BYTES));
+                labels.set(slot, field, Bytes.getLong(text, field * Long.BYTES));
             }
+            rows.set(row, LABEL, (long) label.length() << Integer.SIZE | slot);
+        } else if (slot != NONE) {
+            labels.remove(slot);
+            rows.set(row, LABEL, NONE);
         }
     }
 
     private String label(int row) {
-        int label = labelRow(row);
-        if (label == NONE) {
-            return "";
+        long label = rows.get(row, LABEL);
+        int length = (int) (label >> Integer.SIZE);
+        for (int at = 0; at < length; at += Long.BYTES) {
+            Bytes.putLong(text, at, labels.get((int) label, at / Long.BYTES));
         }
-        byte[] bytes = new byte[RequestOptions.MAX_LABEL_CHARS];
-        int length = 0;
-        for (int field = 0; field < LABEL_FIELDS; field++) {
-            for (long chars = labels.get(label, field); chars != 0; chars >>>= Byte.SIZE) {
-                bytes[length++] = (byte) chars;
-            }
-        }
-        return new String(bytes, 0, length, StandardCharsets.US_ASCII);
+        return length == 0 ? "" : Bytes.getAscii(text, 0, length);
     }
 
     private boolean isOrder(int row) {
-        return row != NONE && rows.keyB(row) != GUARD && (rows.get(row, ORDER) == rows.keyB(row) || rows.keyB(row) < 0);
+        return row != NONE && rows.keyB(row) != GUARD;
     }
 
     private boolean isOn(int row, int pair) {
@@ -565,15 +570,14 @@ final class OrderTable {
         return (id + pair * TWIN_STEP) | Long.MIN_VALUE;
     }
 
-    private void log(int row) {
-        Encoder out = tape.begin(TapeRecord.ROW).varint(rows.keyA(row)).varint(rows.keyB(row));
+    private void log(int row, String label) {
+        Encoder out = tape.begin(TapeRecord.ROW).varint(rows.keyA(row)).varint(rows.keyB(row) ^ tape.baseline().id);
         out.varint(rows.keyB(row) ^ rows.get(row, ORDER));
         for (int field = ORDER + 1; field < FIELDS; field++) {
             out.varint(rows.get(row, field));
         }
-        String label = label(row);
-        if (!label.isEmpty()) {
-            out.text(label);
+        if (rows.get(row, LABEL) != NONE) {
+            tape.baseline().writeName(label, 0, out);
         }
         tape.finish();
     }

@@ -183,10 +183,10 @@ final class Reversals {
                 continue;
             }
             in.varint();
-            long madeMillis = in.varint();
+            long madeMillis = tape.readMillis(in);
             inquiry.firstMillis = Math.min(inquiry.firstMillis, madeMillis);
             if (kind == TapeRecord.EXECUTION) {
-                execution.read(in, madeMillis);
+                execution.read(in, tape.baselineRead(), madeMillis);
                 inquiry.order.onReport(execution);
             }
         }

@@ -115,10 +115,10 @@ final class SecurityRequests {
     }
 
     private void answer(Ticket ticket, Markets markets, Map<Integer, Long> pauses) {
-        List<Pair> pairs = markets.listing().pairs();
+        List<Pair> pairs = markets.listing().latestPairs();
         if (!ticket.symbol.isEmpty()) {
             int id = markets.pairOrCode(ticket.symbol);
-            pairs = id >= 0 && id < pairs.size() ? List.of(pairs.get(id)) : List.of();
+            pairs = id >= 0 ? List.of(markets.pair(id)) : List.of();
         }
         if (ticket.is(FIX44MsgTypes.SecurityListRequest)) {
             sendList(ticket, pairs, markets.listing(), pauses);

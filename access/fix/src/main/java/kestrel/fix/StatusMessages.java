@@ -31,7 +31,11 @@ final class StatusMessages {
 
     PlainMessage of(Notice notice, Markets markets, Function<Pair, PairState> shown) {
         return switch (notice) {
+<<<<<<< HEAD
             case Notice.PairChanged changed -> securityStatus(changed, shown.apply(changed.pair()));
+=======
+            case Notice.PairChanged changed -> securityStatus(changed, markets);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             case Notice.PhaseChanged changed -> securityStatus(changed, markets);
             case Notice.Transferred transfer ->
                 withText(
@@ -49,11 +53,16 @@ final class StatusMessages {
             case OPEN -> SecurityTradingStatusValues.ReadyToTrade;
             case POST_ONLY, AUCTION -> SecurityTradingStatusValues.PreOpen;
             case CANCEL_ONLY, HALTED -> SecurityTradingStatusValues.TradingHalt;
+            case DELISTED, RELISTED -> SecurityTradingStatusValues.NotAvailableForTrading;
             case OTHER -> SecurityTradingStatusValues.UnknownOrInvalid;
         };
     }
 
+<<<<<<< HEAD
     private PlainMessage securityStatus(Notice.PairChanged changed, PairState shown) {
+=======
+    private PlainMessage securityStatus(Notice.PairChanged changed, Markets markets) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Pair pair = changed.pair();
         PlainMessage message = new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())
@@ -68,6 +77,9 @@ final class StatusMessages {
             message.put(FIX44Tags.SecurityTradingStatus, (long)
                     (reopened ? SecurityTradingStatusValues.Resume : statusOf(pair.state())));
             text += " state=" + Words.of(pair.state());
+        }
+        if (changed.change() == Notice.Change.RELISTED) {
+            text += " tick_size=" + markets.priceText(pair.id(), 1) + " lot_size=" + markets.quantityText(pair.id(), 1);
         }
         return message.putTime(FIX44Tags.TransactTime, changed.timeMicros())
                 .put(
@@ -96,11 +108,17 @@ final class StatusMessages {
         PhaseChange change = changed.change();
         int pair = change.pair();
         if (change.kind() != PhaseChange.Kind.REFERENCE) {
+<<<<<<< HEAD
             lastPhase.put(pair, changed);
+=======
+            collecting.set(pair, change.kind().after(Phase.CONTINUOUS).collects());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
             case SUSPENDED -> SecurityTradingStatusValues.TradingHalt;
+            case DELISTED -> statusOf(PairState.DELISTED);
+            case RELISTED -> statusOf(markets.pair(pair).state());
             case REFERENCE -> SecurityTradingStatusValues.PriceIndication;
             case UNCROSS ->
                 markets.pair(pair).state() == PairState.POST_ONLY

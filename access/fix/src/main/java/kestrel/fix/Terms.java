@@ -9,6 +9,8 @@ import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.fix.wire.Kestrel;
 import kestrel.protocol.OrderField;
+import kestrel.protocol.OrderType;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
@@ -18,7 +20,7 @@ import kestrel.protocol.UnlistedPair;
 
 /**
  * Reads the terms of an order or a replace. What breaks FIX's rules throws {@link InvalidField}, and what breaks the
- * venue's throws {@link ClientException}.
+ * venue's throws {@link Denied}, or sets {@link Ticket#badTerms}.
  */
 final class Terms {
     private static final char GOOD_TILL_DATE = '6';
@@ -38,6 +40,7 @@ final class Terms {
         private static int tagOf(TermsReader.Part part) {
             return switch (part) {
                 case PRICE -> FIX44Tags.Price;
+                case STOP_PRICE -> FIX44Tags.StopPx;
                 case QUANTITY -> FIX44Tags.OrderQty;
                 case VALUE -> Kestrel.PROTECTION_VALUE;
                 case MAX_SPEND -> FIX44Tags.CashOrderQty;
@@ -49,9 +52,11 @@ final class Terms {
 
     static void readOrder(Fields message, Ticket ticket, Markets markets, Request order, RequestOptions common) {
         requireBaseCurrency(message, ticket, markets);
-        boolean market = message.choice(FIX44Tags.OrdType, "12") == '1';
+        OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "1234"));
+        boolean market = type.isMarket();
+        requireOnlyIf(type.isStop(), message, FIX44Tags.StopPx);
         char time = message.has(FIX44Tags.TimeInForce)
-                ? message.choice(FIX44Tags.TimeInForce, market ? "01346" : "1346")
+                ? message.choice(FIX44Tags.TimeInForce, type == OrderType.MARKET ? "01346" : "1346")
                 : market ? '3' : '1';
         boolean postOnly = asksForPostOnly(message);
         long expiresAt = expiryOf(message, time);
@@ -63,17 +68,20 @@ final class Terms {
                 ? SelfTrade.values()[message.choice(Kestrel.SELF_TRADE, "123") - '1']
                 : SelfTrade.CANCEL_TAKER;
         // The venue has no day's end, so only an order that cannot rest is sure to be over by then.
-        TimeInForce tif = market && time == '0' ? TimeInForce.IOC : timeInForce(time, postOnly);
-        order.limit(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), side(ticket), tif, 0, 0).market =
-                market;
-        new TermsReader().require(order, new Amounts(message), markets);
+        // A stop market order's time is how long it waits.
+        boolean isIoc = time == '0' || (type == OrderType.STOP_MARKET && time != '4');
+        TimeInForce tif = isIoc ? TimeInForce.IOC : timeInForce(time, postOnly);
+        order.ofType(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), side(ticket), type, tif);
         order.with(new RequestOptions(true, common.label(), common.validUntil(), expiresAt, selfTrade));
+        readAmounts(message, ticket, markets, order);
     }
 
     /** What a replace says of its order's side and expiry goes to funds, which compares it, and cannot change it. */
     static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace, RequestOptions common) {
         requireBaseCurrency(message, ticket, markets);
-        message.choice(FIX44Tags.OrdType, "2");
+        OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "234"));
+        requireOnlyIf(type.isStop(), message, FIX44Tags.StopPx);
+        requireOnlyIf(!type.isMarket(), message, FIX44Tags.Price);
         char time = message.has(FIX44Tags.TimeInForce)
                 ? message.choice(FIX44Tags.TimeInForce, "16")
                 : message.has(FIX44Tags.ExpireTime) ? GOOD_TILL_DATE : UNSTATED;
@@ -82,10 +90,21 @@ final class Terms {
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
         replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         replace.side = side(ticket);
-        new TermsReader().require(replace, new Amounts(message), markets);
         replace.with(common.withExpiry(expiresAt))
                 .with(OrderField.STATES_SIDE, message.has(FIX44Tags.Side) ? 1 : 0)
                 .with(OrderField.STATES_NO_EXPIRY, time == '1' ? 1 : 0);
+        readAmounts(message, ticket, markets, replace);
+    }
+
+    private static void readAmounts(Fields message, Ticket ticket, Markets markets, Request request) {
+        TermsReader reader = new TermsReader();
+        Reason fault = reader.read(request, new Amounts(message), markets);
+        if (fault != null && (ticket.possDup || ticket.possResend)) {
+            ticket.badTerms = fault;
+            reader.keepFromActing(request, new Amounts(message), markets);
+        } else if (fault != null) {
+            throw new Denied(fault);
+        }
     }
 
     static Amount amountOf(int tag, CharSequence value) {
@@ -98,6 +117,25 @@ final class Terms {
 
     static Side side(Ticket ticket) {
         return ticket.side == '1' ? Side.BUY : Side.SELL;
+    }
+
+    static char codeOf(OrderType type) {
+        return switch (type) {
+            case MARKET -> '1';
+            case LIMIT -> '2';
+            case STOP_MARKET -> '3';
+            case STOP_LIMIT -> '4';
+        };
+    }
+
+    private static OrderType typeOf(char code) {
+        return OrderType.of(code == '1' || code == '3', code >= '3');
+    }
+
+    private static void requireOnlyIf(boolean applies, Fields message, int tag) {
+        if (applies != message.has(tag)) {
+            throw new InvalidField(tag, applies ? Fault.MISSING : Fault.VALUE);
+        }
     }
 
     private static boolean asksForPostOnly(Fields message) {

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import kestrel.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request, until it is decided, with what its answer must echo. */
@@ -39,6 +40,10 @@ final class Ticket {
     int targetCheck;
     /** For a replace whose ClOrdID has been proposed as its order's name: what that meant before, or zero. */
     long earlierOrder = NO_PROPOSAL;
+
+    /** What is wrong with a resend's terms. It still goes to funds, since its first copy may have met another grid, or none. */
+    @Nullable
+    Reason badTerms;
 
     @Nullable
     MassCancel mass;

@@ -20,7 +20,7 @@ final class Undecided {
 
     @Nullable
     Ticket find(long seq) {
-        return bySeq.get(seq);
+        return first != null && first.seq == seq ? first : bySeq.get(seq);
     }
 
     /** Does nothing if it is there already. */

@@ -43,6 +43,9 @@ interface Backend extends Agent {
             return 0;
         }
 
+        /** About how much has arrived that {@link #next} has yet to give. */
+        long waitingBytes();
+
         /** The next entry's payload, or null for now. The stream is then after that entry. */
         @Nullable
         Decoder next();

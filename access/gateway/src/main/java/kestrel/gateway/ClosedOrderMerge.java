@@ -26,10 +26,12 @@ final class ClosedOrderMerge {
     /** Each twin is asked twice, since one may take a moment to reach the stamp. */
     private static final int TRIES = 4;
 
+    /** A search of one shard, for all pairs or for one listing of the wanted pair. */
+    private record Part(int shard, Search search) {}
+
     private final Backend backend;
     private final AccountCall.ReadClosedOrders call;
-    private final Search search;
-    private final int[] shards;
+    private final List<Part> parts;
     private final Consumer<@Nullable Reply> done;
     private final Map<Integer, Page> pages = new TreeMap<>();
 
@@ -40,33 +42,46 @@ final class ClosedOrderMerge {
         this.call = call;
         this.done = done;
         int count = Math.clamp(1L + call.limit() + call.from().skipped(), 0, 2 * AccountCall.ReadFills.MAX_ROWS);
-        search = Search.closed(call.account(), call.pair(), count, call.from().stamp(), throughStamp + 1);
-        shards = Objects.requireNonNull(backend.venue()).listing().pairs().stream()
-                .filter(pair -> call.pair() == Request.ALL_PAIRS || call.pair() == pair.id())
-                .mapToInt(Pair::shard)
+        List<Pair> pairs = Objects.requireNonNull(backend.venue()).listing().pairs();
+        boolean ofAll = call.pair() == Request.ALL_PAIRS;
+        int origin = call.pair() >= 0 && call.pair() < pairs.size()
+                ? pairs.get(call.pair()).origin()
+                : call.pair();
+        parts = pairs.stream()
+                .filter(pair -> ofAll || pair.origin() == origin)
+                .map(pair -> Map.entry(pair.shard(), ofAll ? Request.ALL_PAIRS : pair.id()))
                 .distinct()
-                .toArray();
+                .sorted(Map.Entry.comparingByKey())
+                .map(each -> new Part(
+                        each.getKey(),
+                        Search.closed(
+                                call.account(),
+                                each.getValue(),
+                                count,
+                                call.from().stamp(),
+                                throughStamp + 1)))
+                .toList();
     }
 
     void start() {
-        for (int shard : shards) {
-            ask(shard, 0);
+        for (int part = 0; part < parts.size(); part++) {
+            ask(part, 0);
         }
-        if (shards.length == 0) {
+        if (parts.isEmpty()) {
             done.accept(
                     call.pair() == Request.ALL_PAIRS ? merge() : new Reply.Failed(call.callId(), Reason.UNKNOWN_PAIR));
         }
     }
 
-    private void ask(int shard, int failures) {
-        backend.searchShard(shard, search, failures, page -> {
+    private void ask(int part, int failures) {
+        backend.searchShard(parts.get(part).shard, parts.get(part).search, failures, page -> {
             if (page != null) {
-                pages.put(shard, page);
-                if (pages.size() == shards.length) {
+                pages.put(part, page);
+                if (pages.size() == parts.size()) {
                     done.accept(merge());
                 }
             } else if (failures + 1 < TRIES) {
-                ask(shard, failures + 1);
+                ask(part, failures + 1);
             } else {
                 done.accept(null);
             }

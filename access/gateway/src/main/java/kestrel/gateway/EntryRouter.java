@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.PlainResult;
 import kestrel.protocol.ResultReader;
@@ -48,7 +49,9 @@ final class EntryRouter implements Router {
             }
         }
         while (result.hasNext()) {
-            if (result.nextPlain()) {
+            if (result.nextPlainTrade()) {
+                routePlainTrade(feed);
+            } else if (result.nextPlain()) {
                 route(feed, result.plain);
             } else {
                 route(feed, result.next());
@@ -79,6 +82,18 @@ final class EntryRouter implements Router {
         }
     }
 
+    private void routePlainTrade(Feed feed) {
+        for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
+            reports(requesters.found[i], feed).plainTradeForTaker(result);
+        }
+        index.find(result.plainTrade.makerAccount, feed, makers);
+        // The maker has two events.
+        afforded(makers, feed);
+        for (int i = 0, count = afforded(makers, feed); i < count; i++) {
+            reports(makers.found[i], feed).plainTradeForMaker(result);
+        }
+    }
+
     private void route(Feed feed, LaneRecord kind) {
         if (kind == LaneRecord.LADDER) {
             routeLadder(feed);
@@ -94,8 +109,10 @@ final class EntryRouter implements Router {
         } else if (kind == LaneRecord.TRADE) {
             index.find(result.trade.makerAccount, feed, makers);
         }
-        boolean endsMaker = kind == LaneRecord.DONE && result.subject == Subject.MAKER;
-        if (!endsMaker) {
+        boolean endsMaker = kind == LaneRecord.DONE && result.endsOthersOrder();
+        if (endsMaker && result.subject == Subject.OWN_MAKER) {
+            index.find(result.account, feed, makers);
+        } else if (!endsMaker) {
             for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
                 reports(requesters.found[i], feed).forRequester(kind, result);
             }
@@ -108,11 +125,13 @@ final class EntryRouter implements Router {
     }
 
     private void routeLadder(Feed feed) {
-        if (result.isUnrequested()) {
-            index.find(result.ladder.account, feed, requesters);
+        SubscriptionIndex.Matches owners = requesters;
+        if (result.isUnrequested() || result.ladder.cause == LadderChange.Cause.FIRM) {
+            owners = makers;
+            index.find(result.ladder.account, feed, owners);
         }
-        for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
-            reports(requesters.found[i], feed).ladder(result.ladder);
+        for (int i = 0, count = afforded(owners, feed); i < count; i++) {
+            reports(owners.found[i], feed).ladder(result.ladder);
         }
     }
 
@@ -121,6 +140,11 @@ final class EntryRouter implements Router {
         if (kind == LaneRecord.TRADE) {
             routeUncross(feed, result.request.account, false);
             routeUncross(feed, result.trade.makerAccount, true);
+        } else if (kind == LaneRecord.PROMPT && result.cascade != null) {
+            index.find(result.cascade.account(), feed, makers);
+            for (int i = 0, count = afforded(makers, feed); i < count; i++) {
+                reports(makers.found[i], feed).cascade(result.cascade);
+            }
         } else if (kind == LaneRecord.PHASE) {
             Notice.PhaseChanged notice = new Notice.PhaseChanged(Stamp.micros(feed.stream.stamp()), result.phase());
             for (Subscription each : all) {

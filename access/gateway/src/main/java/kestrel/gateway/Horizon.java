@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
@@ -29,10 +30,12 @@ final class Horizon implements Agent {
     private static final long CHECK_NANOS = 2_000_000;
 
     private final IntFunction<Backend.ShardStream> liveStreams;
+    private final IntSupplier partitionToAsk;
     private final List<Claim> claims = new ArrayList<>();
     private long checkNanos;
 
-    Horizon(IntFunction<Backend.ShardStream> liveStreams) {
+    Horizon(IntFunction<Backend.ShardStream> liveStreams, IntSupplier partitionToAsk) {
+        this.partitionToAsk = partitionToAsk;
         this.liveStreams = liveStreams;
     }
 
@@ -126,7 +129,7 @@ final class Horizon implements Agent {
                 Encoder call = new Encoder();
                 new Call.ReadProgress(1).write(call);
                 route = route == null ? toFunds.apply(this) : route;
-                asking = route.forward(0, new Decoder().wrap(call));
+                asking = route.forward(partitionToAsk.getAsInt(), new Decoder().wrap(call));
             }
             return false;
         }

@@ -23,7 +23,7 @@ final class Probe implements Agent, Caller {
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
     private final Backend backend;
-    private final IntSupplier partitionToAsk;
+    final IntSupplier partitionToAsk;
     private final Forwarder.Route route;
     private List<Consumer<Reply.@Nullable Places>> waiting = new ArrayList<>();
     private List<Consumer<Reply.@Nullable Places>> asked = List.of();

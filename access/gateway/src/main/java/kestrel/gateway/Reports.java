@@ -20,6 +20,15 @@ final class Reports implements Agent {
     private static final long TIDY_NANOS = 100_000_000;
     private static final long TURN_NANOS = 1_000_000;
 
+    /** More than this waits only after a sweep, or in a gateway that is behind. */
+    private static final long BACKLOG_BYTES = 8 << 10;
+
+    /** Of all backlogs together, in one turn. Nothing is sent or forwarded until the turn ends. */
+    private static final long TURN_BYTES = 128 << 10;
+
+    /** Longer turns send fewer packets, so they grow by that much for each such time that the backlogs last. */
+    private static final long PATIENCE_NANOS = 10_000_000;
+
     private static final class Sync {
         final long id;
         final List<Long> stamps;
@@ -47,6 +56,8 @@ final class Reports implements Agent {
     final Horizon horizon;
     private boolean untidy;
     private long tidyNanos;
+    private int nextBacklog;
+    private long behindSinceNanos = Long.MAX_VALUE;
 
     Reports(
             Backend backend,
@@ -60,7 +71,7 @@ final class Reports implements Agent {
         router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
-        horizon = new Horizon(place -> shards[place].liveStream());
+        horizon = new Horizon(place -> shards[place].liveStream(), probe.partitionToAsk);
         gaps = new Gaps(backend, (subscription, shard) -> shards[shard].add(subscription));
         Arrays.setAll(
                 shards,
@@ -144,13 +155,10 @@ final class Reports implements Agent {
     @Override
     public long step(long nowNanos) {
         router.nowNanos = crowdClock.at(nowNanos);
-        long due = IDLE;
         if (!router.crowded.isEmpty()) {
             router.crowded.removeIf(key -> !giveTurns(key, router.nowNanos));
         }
-        for (ShardFeeds shard : shards) {
-            due = Math.min(due, shard.step(nowNanos));
-        }
+        long due = stepShards(nowNanos);
         due = router.crowded.isEmpty() ? due : Math.min(due, nowNanos + TURN_NANOS);
         due = Math.min(due, starts.step(nowNanos));
         due = Math.min(due, gaps.step(nowNanos));
@@ -166,6 +174,31 @@ final class Reports implements Agent {
             Arrays.stream(shards).forEach(ShardFeeds::removeClosed);
         }
         return untidy ? Math.min(due, tidyNanos) : due;
+    }
+
+    /** Shards with a backlog take turns, and the others pass them. */
+    private long stepShards(long nowNanos) {
+        long due = IDLE;
+        long sinceNanos = Math.min(nowNanos, behindSinceNanos);
+        long allowance = TURN_BYTES * (1 + (nowNanos - sinceNanos) / PATIENCE_NANOS);
+        int first = nextBacklog;
+        nextBacklog = 0;
+        behindSinceNanos = Long.MAX_VALUE;
+        for (int i = first; i < first + shards.length; i++) {
+            int shard = i < shards.length ? i : i - shards.length;
+            long waiting = shards[shard].liveStream().waitingBytes();
+            if (waiting <= BACKLOG_BYTES || allowance > 0) {
+                due = Math.min(due, shards[shard].step(nowNanos));
+                allowance -= waiting <= BACKLOG_BYTES
+                        ? 0
+                        : waiting - shards[shard].liveStream().waitingBytes();
+            } else if (behindSinceNanos == Long.MAX_VALUE) {
+                nextBacklog = shard;
+                behindSinceNanos = sinceNanos;
+                due = nowNanos;
+            }
+        }
+        return due;
     }
 
     /** Returns whether any of the key's subscriptions still wait for one. */

@@ -148,6 +148,7 @@ final class FakeBackend implements Backend {
     }
 
     @Override
+<<<<<<< HEAD
     public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
         if (holdsSearches) {
             heldSearches.add(failures % 2 == stalledLedgerTwin ? _ -> page.accept(null) : page);
@@ -157,6 +158,8 @@ final class FakeBackend implements Backend {
     }
 
     @Override
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public void hangUpOnLeader(int partition) {
         fullPartition = -1;
     }
@@ -226,6 +229,11 @@ final class FakeBackend implements Backend {
             return isOpen()
                     && ((position < log.end && !log.entries.containsKey(position))
                             || chain != FakeVenue.ShardLog.chainAt(position));
+        }
+
+        @Override
+        public long waitingBytes() {
+            return isOpen() && isReachable() && !reportsHeld ? log.end - position : 0;
         }
 
         @Override

@@ -25,8 +25,10 @@ public final class Feed implements AutoCloseable {
         void stop(Feed feed);
     }
 
-    /** The last prices given of a book that takes several messages. Zero is a side that is complete. */
-    record Rest(long afterBid, long afterAsk) {}
+    /** The last prices given of a book that takes several messages. Zero is a side that is complete. Any orders follow, from a slot on. */
+    record Rest(long afterBid, long afterAsk, int orderSlot) {
+        static final Rest ALL_ORDERS = new Rest(0, 0, 1);
+    }
 
     private enum State {
         AWAITING_DEPTH,
@@ -35,15 +37,22 @@ public final class Feed implements AutoCloseable {
         CLOSED
     }
 
-    final int pair;
+    /** Only the market-data thread uses it. */
+    int pair;
+
     private final Runnable wake;
     private final Source source;
     private final Queues queues;
     private ArrayDeque<Queues.Shared> queue = new ArrayDeque<>(FEW_QUEUED);
     private boolean hasGrown;
+<<<<<<< HEAD
     /** A new depth stands in for lost updates, but not for news or reversals. */
     private boolean hasLostNews;
 
+=======
+    final boolean wantsOrders;
+    private boolean hasMoved;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private long unreadSinceRound;
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;
@@ -52,9 +61,10 @@ public final class Feed implements AutoCloseable {
     /** Once this has been read, the next piece is asked for. */
     private @Nullable Item lastPiece;
 
-    Feed(int pair, Runnable wake, Source source, Queues queues) {
+    Feed(int pair, boolean wantsOrders, Runnable wake, Source source, Queues queues) {
         this.queues = queues;
         this.pair = pair;
+        this.wantsOrders = wantsOrders;
         this.wake = wake;
         this.source = source;
     }
@@ -108,6 +118,14 @@ public final class Feed implements AutoCloseable {
         wake.run();
     }
 
+    /** To its pair's next listing, whose depth will come after what is still queued. */
+    synchronized void moveTo(int next) {
+        pair = next;
+        rest = null;
+        lastPiece = null;
+        hasMoved = true;
+    }
+
     synchronized boolean isClosed() {
         return state == State.CLOSED;
     }
@@ -131,6 +149,11 @@ public final class Feed implements AutoCloseable {
         }
     }
 
+    /** The last piece of the levels leads on to the orders, if those are wanted. */
+    void offerLevels(Queues.Shared piece, @Nullable Rest after) {
+        offerPiece(piece, after == null && wantsOrders ? Rest.ALL_ORDERS : after);
+    }
+
     void offerPiece(Queues.Shared piece, @Nullable Rest after) {
         synchronized (this) {
             rest = after;
@@ -143,7 +166,10 @@ public final class Feed implements AutoCloseable {
         synchronized (this) {
             if (shared.item instanceof Depth && (state == State.AWAITING_DEPTH || state == State.FLOWING)) {
                 state = State.FLOWING;
-                clear();
+                if (!hasMoved) {
+                    clear();
+                }
+                hasMoved = false;
             }
             if (queue.size() == MAX_QUEUED) {
                 drop();

@@ -31,6 +31,7 @@ final class Market {
     static final int LEVELS_PER_PIECE = 10_000;
 
     final Set<Feed> feeds = new LinkedHashSet<>();
+    final OrderView orders;
     final AuctionView auction;
     final int pair;
     private final PriceLevels levels;
@@ -54,10 +55,15 @@ final class Market {
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
+<<<<<<< HEAD
     /** Null while subscribers differ, since a depth had a state of which no news had come. */
     private @Nullable PairState toldState = PairState.OPEN;
 
     Market(int pair, PriceLevels levels) {
+=======
+    Market(int pair, PriceLevels levels, OrderView.Scanner resting) {
+        orders = new OrderView(pair, resting);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         this.pair = pair;
         this.levels = levels;
         auction = new AuctionView(pair, levels);
@@ -150,6 +156,12 @@ final class Market {
                 bestChanged);
         prints.clear();
         offer(update);
+        orders.publish(seq, timeMicros);
+    }
+
+    void stop(Feed feed) {
+        feeds.remove(feed);
+        orders.stop(feed);
     }
 
     boolean mayHaveAuctionNews() {
@@ -172,19 +184,23 @@ final class Market {
         PairState shown = told.phase().shown(heading.state);
         toldState = feeds.isEmpty() || toldState == shown ? shown : null;
         Feed.Rest rest = feeds.add(feed) ? null : feed.rest();
+        if (rest != null && rest.orderSlot() != RecordTable.NONE) {
+            orders.give(feed, rest.orderSlot(), seq, heading.timeMicros);
+            return;
+        }
         refreshBest();
         if (rest == null) {
             if (top == null || top.state != heading.state) {
                 Depth depth = depth(LEVELS_PER_PIECE, heading);
                 top = new Top(heading.state, new Queues.Shared(depth), restAfter(depth.bids(), depth.asks()));
             }
-            feed.offerPiece(top.depth, top.rest);
+            feed.offerLevels(top.depth, top.rest);
             return;
         }
         // The levels are as they are now, and updates keep all that the feed has had so, whatever has come between.
         List<Level> bids = ladderAfter(Side.BUY, rest.afterBid());
         List<Level> asks = ladderAfter(Side.SELL, rest.afterAsk());
-        feed.offerPiece(
+        feed.offerLevels(
                 new Queues.Shared(
                         new Update(pair, seq, seq, heading.timeMicros, bids, asks, List.of(), bestBid, bestAsk, false)),
                 restAfter(bids, asks));
@@ -192,7 +208,7 @@ final class Market {
 
     private static Feed.@Nullable Rest restAfter(List<Level> bids, List<Level> asks) {
         boolean whole = Math.max(bids.size(), asks.size()) < LEVELS_PER_PIECE;
-        return whole ? null : new Feed.Rest(lastPriceIfCut(bids), lastPriceIfCut(asks));
+        return whole ? null : new Feed.Rest(lastPriceIfCut(bids), lastPriceIfCut(asks), RecordTable.NONE);
     }
 
     private static long lastPriceIfCut(List<Level> side) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * with a {@link MarketDataException}.
  */
 public final class MarketData implements AutoCloseable {
+    public static final int RECENT_TRADES = Market.RECENT_TRADES;
+
     private final Supplier<ClusterSpec> spec;
     private final String gateway;
     private final Consumer<Throwable> onFailure;
@@ -77,7 +79,12 @@ public final class MarketData implements AutoCloseable {
 
     /** {@code wake} runs when the feed has its first item, and whenever it has one after a poll that found none. */
     public Feed subscribe(int pair, Runnable wake) {
-        Feed feed = new Feed(pair, wake, source, queues);
+        return subscribe(pair, false, wake);
+    }
+
+    /** {@code withOrders} adds the book order by order. */
+    public Feed subscribe(int pair, boolean withOrders, Runnable wake) {
+        Feed feed = new Feed(pair, withOrders, wake, source, queues);
         source.start(feed);
         return feed;
     }

@@ -18,6 +18,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
 import kestrel.protocol.Trade;
+import kestrel.protocol.market.PublicOrder;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
@@ -36,6 +37,7 @@ final class Mirror {
     private static final int RANK = 1;
 
     private static final int OPEN = 2;
+    private static final int PUBLIC_ID = 3;
 
     private static final int ORDERS_PER_MEASURE = 1024;
 
@@ -57,7 +59,7 @@ final class Mirror {
     private int ordersUntilMeasure;
 
     Mirror(long salt) {
-        orders = memory.newTable(OPEN + 1);
+        orders = memory.newTable(PUBLIC_ID + 1);
         quoters = memory.newTable(0);
         levels = new PriceLevels(memory);
         memory.salt(salt);
@@ -83,7 +85,7 @@ final class Mirror {
     Market market(int pair) {
         Market market = markets.get(pair);
         if (market == null) {
-            market = new Market(pair, levels);
+            market = new Market(pair, levels, (slot, found) -> scan(pair, slot, found));
             markets.put(pair, market);
         }
         return market;
@@ -95,9 +97,21 @@ final class Mirror {
         for (BookPage.Order order : page.orders()) {
             if (order.isLevel()) {
                 restLevel(
-                        quoter(order.account(), order.pair()), order.pair(), order.side(), order.price(), order.open());
+                        quoter(order.account(), order.pair()),
+                        order.pair(),
+                        order.side(),
+                        order.price(),
+                        order.open(),
+                        order.publicId());
             } else {
-                rest(order.account(), order.id(), order.pair(), order.side(), order.price(), order.open());
+                rest(
+                        order.account(),
+                        order.id(),
+                        order.pair(),
+                        order.side(),
+                        order.price(),
+                        order.open(),
+                        order.publicId());
             }
         }
         page.sequences().forEach(last -> market(last.pair()).startAt(last));
@@ -118,14 +132,15 @@ final class Mirror {
             } else if (kind == LaneRecord.PHASE) {
                 Market market = onStep(result.phase().pair(), result.phase().pairSeq());
                 market.auction.onChange(result.phase());
-            } else if (kind == LaneRecord.RESTING) {
+            } else if (kind == LaneRecord.RESTING && !result.waits()) {
                 rest(
                         result.account,
                         result.clientOrderId,
                         result.request.pair,
                         result.side,
                         result.request.price,
-                        result.quantity);
+                        result.quantity,
+                        result.publicId);
             } else if (kind == LaneRecord.DONE && result.endsOrder()) {
                 remove(
                         !result.endsLevel()
@@ -189,13 +204,13 @@ final class Mirror {
             remove(orders.find(quoter, rank(level.side, level.price)));
         }
         for (LevelList level = change.standing.rewind(); level.next(); ) {
-            restLevel(quoter, change.pair, level.side, level.price, level.open());
+            restLevel(quoter, change.pair, level.side, level.price, level.open(), level.publicId(change.pairSeq));
         }
     }
 
-    private void restLevel(long quoter, int pair, Side side, long price, long open) {
+    private void restLevel(long quoter, int pair, Side side, long price, long open, long publicId) {
         if (orders.get(orders.find(quoter, rank(side, price)), OPEN) != open) {
-            rest(quoter, rank(side, price), pair, side, price, open);
+            rest(quoter, rank(side, price), pair, side, price, open, publicId);
         }
     }
 
@@ -214,23 +229,66 @@ final class Mirror {
         }
         Invariant.check(orders.add(order, OPEN, -result.trade.quantity) >= 0, "a resting order has what it trades");
         change(order, -result.trade.quantity, 0);
+        tell(order, result.trade.tradeSeq);
     }
 
-    private void rest(long account, long id, int pair, Side side, long price, long open) {
-        remove(orders.find(account, id));
+    private void rest(long account, long id, int pair, Side side, long price, long open, long publicId) {
+        int known = orders.find(account, id);
+        if (known != NONE && orders.get(known, PUBLIC_ID) == publicId) {
+            change(known, open - orders.get(known, OPEN), 0);
+            orders.set(known, OPEN, open);
+            tell(known, 0);
+            return;
+        }
+        remove(known);
         ordersUntilMeasure--;
         int order = orders.insert(account, id);
         orders.set(order, PAIR, pair);
         orders.set(order, RANK, rank(side, price));
         orders.set(order, OPEN, open);
+        orders.set(order, PUBLIC_ID, publicId);
         change(order, open, 1);
+        tell(order, 0);
     }
 
     private void remove(int order) {
         if (order != NONE) {
             change(order, -orders.get(order, OPEN), -1);
+            // Its last fill has been told.
+            if (orders.get(order, OPEN) != 0) {
+                orders.set(order, OPEN, 0);
+                tell(order, 0);
+            }
             orders.remove(order);
         }
+    }
+
+    private void tell(int order, long tradeSeq) {
+        OrderView view = market((int) orders.get(order, PAIR)).orders;
+        if (view.isWanted()) {
+            view.onChanged(describe(order, tradeSeq));
+        }
+    }
+
+    private int scan(int pair, int firstSlot, List<PublicOrder> found) {
+        int end = (int) Math.min((long) firstSlot + OrderView.SLOTS_PER_PIECE, orders.slotLimit());
+        int order = firstSlot;
+        for (; order < end && found.size() < OrderView.ORDERS_PER_PIECE; order++) {
+            if (orders.inUse(order) && orders.get(order, PAIR) == pair) {
+                found.add(describe(order, 0));
+            }
+        }
+        return order < orders.slotLimit() ? order : NONE;
+    }
+
+    private PublicOrder describe(int order, long tradeSeq) {
+        long rank = orders.get(order, RANK);
+        return new PublicOrder(
+                orders.get(order, PUBLIC_ID),
+                rank < 0 ? Side.BUY : Side.SELL,
+                Math.abs(rank),
+                orders.get(order, OPEN),
+                tradeSeq);
     }
 
     private void change(int order, long lots, int count) {

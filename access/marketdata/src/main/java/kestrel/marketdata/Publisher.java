@@ -25,6 +25,7 @@ import kestrel.platform.MemoryBudget;
 import kestrel.platform.Platform;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.LaneEvent;
@@ -87,6 +88,9 @@ final class Publisher implements Agent {
         long usedNanos;
         /** When the first of those that are joining came. */
         long joinedNanos;
+
+        /** Whether a feed may be of a pair that has been relisted. */
+        boolean mayHaveMoves;
 
         Shard(int index) {
             this.index = index;
@@ -181,8 +185,12 @@ final class Publisher implements Agent {
         if (shard != null) {
             shard.feeds.remove(feed);
             shard.starting.remove(feed);
+<<<<<<< HEAD
             shard.joining.remove(feed);
             shard.follower.mirror.market(feed.pair).feeds.remove(feed);
+=======
+            shard.follower.mirror.market(feed.pair).stop(feed);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 
@@ -206,6 +214,7 @@ final class Publisher implements Agent {
             pairs = venue.listing().pairs();
             twins = new Wiring(mesh.spec(), venue).laneCopies(turn);
             shards.values().forEach(shard -> shard.follower.useTwins(twins.get(shard.index)));
+            shards.values().forEach(shard -> shard.mayHaveMoves = true);
             if (lane == null) {
                 lane = new LaneFollower(mesh, leaders, upstreams, twins.getLast(), this::onNews);
                 laneDueNanos = nowNanos + LANE_PATIENCE_NANOS;
@@ -267,8 +276,13 @@ final class Publisher implements Agent {
             if (shard != null) {
                 placed.put(feed, shard);
                 shard.feeds.add(feed);
+<<<<<<< HEAD
                 shard.joinedNanos = shard.joining.isEmpty() ? nowNanos : shard.joinedNanos;
                 shard.joining.add(feed);
+=======
+                shard.starting.add(feed);
+                shard.mayHaveMoves |= pairs.get(feed.pair).state() == PairState.RELISTED;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
             return shard != null;
         });
@@ -348,7 +362,7 @@ final class Publisher implements Agent {
     }
 
     /** Returns false if it must wait. */
-    private static boolean publish(LaneEvent event, Mirror mirror) {
+    private boolean publish(LaneEvent event, Mirror mirror) {
         if (event instanceof Notice.PairChanged notice) {
             mirror.market(notice.pair().id()).tell(notice);
         } else if (event
@@ -366,11 +380,15 @@ final class Publisher implements Agent {
             if (market.seq() < pairSeq || mirror.timeMicros() < bookedMicros) {
                 return false;
             }
-            market.offer(new Reversal(
+            Reversal reversal = new Reversal(
                     fill.pair(),
                     market.seq(),
                     timeMicros,
-                    new Print(fill.tradeSeq(), fill.timeMicros(), fill.price(), fill.quantity(), fill.side(), true)));
+                    new Print(fill.tradeSeq(), fill.timeMicros(), fill.price(), fill.quantity(), fill.side(), true));
+            // Its subscribers may have moved on to a later listing.
+            Listing listing = requireNonNull(leaders.venue()).listing();
+            listing.listingsOf(listing.pairs().get(fill.pair()))
+                    .forEach(pair -> mirror.market(pair.id()).offer(reversal));
         }
         return true;
     }
@@ -386,7 +404,14 @@ final class Publisher implements Agent {
             shard.starting.removeAll(shard.joining);
         }
         long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
+<<<<<<< HEAD
         if (shard.starting.isEmpty() && shard.joining.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
+=======
+        if (shard.mayHaveMoves && shard.follower.isCurrent()) {
+            moveFeeds(shard);
+        }
+        if (shard.starting.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             return due;
         }
         long freshNanos = shard.follower.checkFreshness(mesh.platform().nanos());
@@ -410,6 +435,34 @@ final class Publisher implements Agent {
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
+    }
+
+    /** Takes each feed of a relisted pair to its next listing, once the mirror has seen the old book emptied. */
+    private void moveFeeds(Shard shard) {
+        Mirror mirror = shard.follower.mirror;
+        shard.mayHaveMoves = false;
+        for (Feed feed : shard.feeds) {
+            Pair old = pairs.get(feed.pair);
+            if (old.state() != PairState.RELISTED) {
+                continue;
+            }
+            Pair next = pairs.stream()
+                    .skip(old.id() + 1L)
+                    .filter(pair -> pair.origin() == old.origin())
+                    .findFirst()
+                    .orElseThrow();
+            shard.mayHaveMoves = true;
+            if (mirror.market(next.id()).seq() != 0) {
+                mirror.market(old.id()).stop(feed);
+                for (Pair pair : List.of(old, next)) {
+                    feed.offer(new Queues.Shared(new PairNews(
+                            mirror.market(pair.id()).seq(),
+                            new Notice.PairChanged(mirror.timeMicros(), Notice.Change.RELISTED, pair))));
+                }
+                feed.moveTo(next.id());
+                shard.starting.add(feed);
+            }
+        }
     }
 
     /** Returns when an indication that is behind can next be worked out. */

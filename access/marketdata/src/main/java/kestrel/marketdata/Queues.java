@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
+import kestrel.protocol.market.OrderNews;
 import kestrel.protocol.market.Update;
 
 /** The memory of all feeds' queues together. An item counts once, however many feeds share it. Safe from any thread. */
@@ -29,6 +30,7 @@ final class Queues {
                     update.bids().size()
                             + (long) update.asks().size()
                             + update.trades().size();
+                case OrderNews news -> news.orders().size();
                 default -> 0;
             };
             bytes = ITEM_BYTES + ROW_BYTES * rows;

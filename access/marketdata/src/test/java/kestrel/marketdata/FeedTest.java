@@ -25,10 +25,14 @@ import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
+<<<<<<< HEAD
     private static final Notice.PairChanged OPENED =
             new Notice.PairChanged(1, Notice.Change.STATE, new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0));
 
     private final Market market = new Market(0, new PriceLevels(new Memory()));
+=======
+    private final Market market = new Market(0, new PriceLevels(new Memory()), (_, _) -> 0);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Queues queues = new Queues();
     private final List<Feed> restarts = new ArrayList<>();
     private final Feed.Source source = new Feed.Source() {
@@ -49,8 +53,8 @@ class FeedTest {
 
     @Test
     void aDepthThatSubscribersShareDoesNotOutliveThePairsState() {
-        Feed late = new Feed(0, () -> {}, source, queues);
-        market.start(new Feed(0, () -> {}, source, queues), at(0));
+        Feed late = new Feed(0, false, () -> {}, source, queues);
+        market.start(new Feed(0, false, () -> {}, source, queues), at(0));
         market.start(late, new Market.Heading(0, 0, PairState.HALTED, 0));
 
         assertThat(late.poll()).isEqualTo(new Depth(0, 0, 0, List.of(), List.of(), 0, PairState.HALTED, Auction.NONE));
@@ -113,8 +117,8 @@ class FeedTest {
 
     @Test
     void aSubscriberThatStopsReadingCostsOthersNothingAndStartsAgainFromADepth() {
-        Feed slow = new Feed(0, () -> {}, source, queues);
-        Feed quick = new Feed(0, () -> {}, source, queues);
+        Feed slow = new Feed(0, false, () -> {}, source, queues);
+        Feed quick = new Feed(0, false, () -> {}, source, queues);
         market.start(slow, at(0));
         market.start(quick, at(0));
         assertThat(quick.poll()).isInstanceOf(Depth.class);
@@ -146,10 +150,10 @@ class FeedTest {
     @Test
     void whenAllQueuesTogetherAreFullTheSlowestStartAgainAndSharedItemsCountOnce() {
         long limitBytes = 100_000;
-        List<Feed> slow = Stream.generate(() -> new Feed(0, () -> {}, source, queues))
+        List<Feed> slow = Stream.generate(() -> new Feed(0, false, () -> {}, source, queues))
                 .limit(20)
                 .toList();
-        Feed quick = new Feed(0, () -> {}, source, queues);
+        Feed quick = new Feed(0, false, () -> {}, source, queues);
         market.start(quick, at(0));
         slow.forEach(feed -> market.start(feed, at(0)));
 
@@ -176,7 +180,7 @@ class FeedTest {
             market.change(Side.SELL, price, 1, 1);
             expected.put(price, 1L);
         }
-        Feed feed = new Feed(0, () -> {}, source, queues);
+        Feed feed = new Feed(0, false, () -> {}, source, queues);
         market.start(feed, at(0));
         Map<Long, Long> book = new TreeMap<>();
         long seq = 0;

@@ -113,7 +113,7 @@ final class Calls {
             case LISTING -> listing(shift, client);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
             case DEPTH -> shift.prices.depth(pair, levels(fields));
-            case TRADES -> shift.prices.trades(pair);
+            case TRADES -> shift.prices.trades(listed.listing().listingsOf(listed.pair(pair)));
             case NEW, CANCEL, REPLACE, QUOTE, PROTECT, MASS_CANCEL ->
                 throw new IllegalArgumentException(operation + " is a request");
         };
@@ -202,7 +202,8 @@ final class Calls {
                         .word("reason", order.outcome());
                 if (order.total() > 0) {
                     Reports.writeOrder(
-                            new OrderState(order.label(), order.price(), order.total(), order.filled(), 0),
+                            new OrderState(
+                                    order.label(), order.price(), order.total(), order.filled(), 0, order.stopPrice()),
                             order.pair(),
                             markets,
                             out);
@@ -249,6 +250,7 @@ final class Calls {
                 out.text("pair", markets.pair(fill.pair()).name()).word("side", fill.side());
                 Reports.writeTerms(fill.pair(), fill.price(), fill.quantity(), markets, out);
                 Reports.writeFill(fill.pair(), fill.side(), fill.tradeSeq(), fill.maker(), fill.fee(), markets, out);
+                Reports.writeRebate(fill.pair(), fill.side(), fill.rebate(), markets, out);
                 out.number("history", markets.listing().historyAt(fill.timeMicros()));
                 Reports.markReversed(fill.reversed(), out).endObject();
             }
@@ -282,8 +284,13 @@ final class Calls {
                     .endObject();
         }
         out.endArray().name("pairs").array();
+<<<<<<< HEAD
         for (Pair pair : markets.listing().pairs()) {
             writePair(pair.withState(Phase.shown(pair, pauses.containsKey(pair.id()))), markets, out.object());
+=======
+        for (Pair pair : markets.listing().latestPairs()) {
+            writePair(pair, markets, out.object());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             out.endObject();
         }
         out.endArray();

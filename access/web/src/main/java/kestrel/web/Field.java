@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import kestrel.protocol.OrderType;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -21,6 +22,7 @@ enum Field {
     TYPE(OrderType.values()),
     TIF(TimeInForce.values()),
     PRICE,
+    STOP_PRICE,
     QUANTITY,
     MAX_SPEND,
     TARGET_CLIENT_ORDER_ID,
@@ -40,6 +42,7 @@ enum Field {
     CURSOR,
     SESSION,
     PAIRS,
+    WITH_ORDERS,
     REFERENCE,
     ASSET,
     AMOUNT,
@@ -47,11 +50,6 @@ enum Field {
     ASKS,
     WINDOW_MS,
     VALUE;
-
-    enum OrderType {
-        LIMIT,
-        MARKET
-    }
 
     static final List<Field> ALL = List.of(values());
     private static final Map<String, Field> BY_WORD =

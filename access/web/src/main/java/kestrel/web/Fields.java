@@ -234,6 +234,7 @@ final class Fields implements TermsReader.Stated {
     private static Field fieldOf(TermsReader.Part part) {
         return switch (part) {
             case PRICE -> Field.PRICE;
+            case STOP_PRICE -> Field.STOP_PRICE;
             case QUANTITY -> Field.QUANTITY;
             case VALUE -> Field.VALUE;
             case MAX_SPEND -> Field.MAX_SPEND;

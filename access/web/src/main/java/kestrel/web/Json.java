@@ -70,7 +70,7 @@ public final class Json {
 
     /** A field's name, which must need no escaping. */
     public Json name(String name) {
-        separate().put('"').ascii(name).put('"').put(':');
+        separate().quoted(name).put(':');
         needsComma = false;
         return this;
     }
@@ -110,11 +110,7 @@ public final class Json {
     }
 
     public Json word(String name, Enum<?> value) {
-        name(name)
-                .separate()
-                .put('"')
-                .ascii(WORDS.get(value.getDeclaringClass())[value.ordinal()])
-                .put('"');
+        name(name).separate().quoted(WORDS.get(value.getDeclaringClass())[value.ordinal()]);
         return this;
     }
 

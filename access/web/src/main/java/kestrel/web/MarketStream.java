@@ -8,9 +8,12 @@ import java.util.List;
 import kestrel.client.Markets;
 import kestrel.marketdata.Feed;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.PairState;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.ItemCodec;
+import kestrel.protocol.market.PairNews;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The market data WebSocket. It takes from its feeds only while the socket has room, so a slow subscriber costs a
@@ -35,7 +38,10 @@ final class MarketStream implements WebSocket.Stream {
 
     private boolean drainPending;
 
-    private MarketStream(WebSocket socket, int[] pairs, boolean binary) {
+    /** An item of a relisted pair whose new terms this thread has yet to hear of. */
+    private @Nullable Item early;
+
+    private MarketStream(WebSocket socket, int[] pairs, boolean withOrders, boolean binary) {
         this.socket = socket;
         this.pairs = pairs;
         this.binary = binary;
@@ -46,6 +52,7 @@ final class MarketStream implements WebSocket.Stream {
                     .data()
                     .subscribe(
                             pair,
+                            withOrders,
                             () -> socket.shift.loop.post(() -> {
                                 awake.add(index);
                                 drainSoon();
@@ -55,7 +62,8 @@ final class MarketStream implements WebSocket.Stream {
 
     static void open(Exchange exchange) {
         Fields fields = exchange.query();
-        fields.check(Field.PAIRS.bit(), 0);
+        fields.check(Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
+        boolean withOrders = fields.flag(Field.WITH_ORDERS);
         Markets markets = exchange.markets();
         List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
         for (String name : names) {
@@ -76,7 +84,7 @@ final class MarketStream implements WebSocket.Stream {
                 exchange,
                 (long) FEED_BYTES * pairs.length,
                 binary ? ItemCodec.SUBPROTOCOL : null,
-                socket -> new MarketStream(socket, pairs, binary));
+                socket -> new MarketStream(socket, pairs, withOrders, binary));
     }
 
     @Override
@@ -88,6 +96,10 @@ final class MarketStream implements WebSocket.Stream {
     @Override
     public void check() {
         socket.shift.requireMarketData(pairs);
+        if (early != null) {
+            send(early);
+            drainSoon();
+        }
     }
 
     @Override
@@ -101,7 +113,7 @@ final class MarketStream implements WebSocket.Stream {
     }
 
     private void drainSoon() {
-        if (!drainPending && !awake.isEmpty() && socket.isWritable()) {
+        if (!drainPending && early == null && !awake.isEmpty() && socket.isWritable()) {
             drainPending = true;
             socket.shift.loop.atEndOfTurn(() -> socket.attempt(this::drain));
         }
@@ -112,7 +124,9 @@ final class MarketStream implements WebSocket.Stream {
         if (!socket.shift.loop.doors().holdsLease()) {
             throw HttpError.outOfTouch();
         }
-        for (int left = MESSAGES_PER_TURN; left > 0 && socket.isWritable() && !awake.isEmpty(); left--) {
+        for (int left = MESSAGES_PER_TURN;
+                left > 0 && early == null && socket.isWritable() && !awake.isEmpty();
+                left--) {
             Integer index = awake.removeFirst();
             Item item = feeds.get(index).poll();
             if (item != null) {
@@ -124,9 +138,14 @@ final class MarketStream implements WebSocket.Stream {
     }
 
     private void send(Item item) {
+        early = item.pair() < socket.shift.markets().listing().pairs().size() ? null : item;
+        if (early != null) {
+            return;
+        }
         if (binary) {
             socket.send(ItemCodec.write(item, new Encoder()));
-        } else {
+        } else if (!(item instanceof PairNews news && news.notice().pair().state() == PairState.RELISTED)) {
+            // Only those who know pairs by id need to hear that an id has ended.
             socket.send(Prices.message(item, socket.shift.markets(), socket.shift.json()));
         }
     }

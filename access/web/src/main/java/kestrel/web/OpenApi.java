@@ -61,7 +61,7 @@ final class OpenApi {
         }
         describeMassQuote();
         describe("stream", "GET", TradingStream.PATH, 0, TradingStream.PARAMETERS);
-        describe("market", "GET", MarketStream.PATH, Field.PAIRS.bit(), 0);
+        describe("market", "GET", MarketStream.PATH, Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
         describe("post_trade", "GET", PostTradeStream.PATH, 0, PostTradeStream.PARAMETERS);
     }
 

@@ -22,6 +22,7 @@ import static kestrel.web.Field.RESENT;
 import static kestrel.web.Field.SELF_TRADE;
 import static kestrel.web.Field.SIDE;
 import static kestrel.web.Field.SINCE;
+import static kestrel.web.Field.STOP_PRICE;
 import static kestrel.web.Field.TARGET_CLIENT_ORDER_ID;
 import static kestrel.web.Field.TIF;
 import static kestrel.web.Field.TIMEOUT_MS;
@@ -43,13 +44,24 @@ enum Operation {
             "POST",
             "/v1/orders",
             mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, SIDE, QUANTITY),
-            mask(TYPE, TIF, PRICE, MAX_SPEND, LABEL, VALID_UNTIL, RESENT, FIRST_SENT, EXPIRES_AT, SELF_TRADE)),
+            mask(
+                    TYPE,
+                    TIF,
+                    PRICE,
+                    STOP_PRICE,
+                    MAX_SPEND,
+                    LABEL,
+                    VALID_UNTIL,
+                    RESENT,
+                    FIRST_SENT,
+                    EXPIRES_AT,
+                    SELF_TRADE)),
     CANCEL("POST", "/v1/cancels", mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID), mask(LABEL)),
     REPLACE(
             "POST",
             "/v1/replaces",
-            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, PRICE, QUANTITY),
-            mask(LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, TARGET_CLIENT_ORDER_ID, QUANTITY),
+            mask(PRICE, STOP_PRICE, LABEL, VALID_UNTIL, RESENT, FIRST_SENT)),
     QUOTE(
             "POST",
             "/v1/quotes",

@@ -112,7 +112,8 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         }
         switch (event.kind) {
             case ACCEPTED -> writeRequest(Objects.requireNonNull(event.request), markets, out);
-            case RESTING -> Reports.writeTerms(event.pair, event.price, event.quantity, markets, out);
+            case RESTING, WAITING, TRIGGERED ->
+                Reports.writeTerms(event.pair, event.price, event.quantity, markets, out);
             case FILL -> {
                 Reports.writeTerms(event.pair, event.price, event.quantity, markets, out);
                 Reports.writeFill(
@@ -123,9 +124,17 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
                         event.fee,
                         markets,
                         out);
+                Reports.writeRebate(event.pair, event.side, event.rebate, markets, out);
                 out.number("history", markets.listing().historyAt(event.timeMicros));
             }
             case DONE -> out.word("reason", Objects.requireNonNull(event.outcome));
+        }
+        if (event.kind == OrderEvent.Kind.WAITING) {
+            Reports.writeStopPrice(
+                    event.pair, Objects.requireNonNull(event.order).stopPrice(), markets, out);
+        }
+        if (event.publicId != 0) {
+            out.number("public_id", event.publicId);
         }
         if (event.levelPrice > 0) {
             out.amount("level_price", event.levelPrice, markets.tickSize(event.pair));
@@ -148,10 +157,11 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
     private static void writeRequest(Request request, Markets markets, Json out) {
         out.word("action", request.action);
         if (request.action == Action.NEW) {
-            out.text("type", request.market ? "market" : "limit").word("tif", request.tif);
+            out.word("type", request.type()).word("tif", request.tif);
         }
         if (request.action == Action.NEW || request.action == Action.REPLACE) {
             Reports.writeTerms(request.pair, request.price, request.quantity, markets, out);
+            Reports.writeStopPrice(request.pair, request.stopPrice(), markets, out);
         }
         if (request.action == Action.CANCEL
                 || request.action == Action.REPLACE

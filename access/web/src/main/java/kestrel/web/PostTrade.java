@@ -105,7 +105,8 @@ final class PostTrade implements Calls.Body {
             int asset = markets.pair(fill.pair()).receivedAsset(fill.side());
             out.name(name).object().number("account", side.account()).number("client_order_id", fill.clientOrderId());
             out.amount("fee", fill.fee(), markets.unitSize(asset))
-                    .text("fee_asset", markets.asset(asset).name())
+                    .text("fee_asset", markets.asset(asset).name());
+            Reports.writeRebate(fill.pair(), fill.side(), fill.rebate(), markets, out)
                     .endObject();
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.client.Markets;
 import kestrel.marketdata.MarketData;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.market.Auction;
@@ -12,8 +13,10 @@ import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Indication;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.OrderNews;
 import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
+import kestrel.protocol.market.PublicOrder;
 import kestrel.protocol.market.Reversal;
 import kestrel.protocol.market.Update;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +27,24 @@ record Prices(MarketData data) {
         return data.depth(pair, levels).thenApply(depth -> (markets, out) -> writeDepth(depth, markets, out));
     }
 
-    CompletableFuture<Calls.Body> trades(int pair) {
-        return data.trades(pair)
-                .thenApply(trades -> (markets, out) -> writeTrades(
-                        pair,
-                        trades,
-                        markets,
-                        out.text("pair", markets.pair(pair).name())));
+    /** Takes all of a pair's listings, oldest first, since each trade has the terms of its own. */
+    CompletableFuture<Calls.Body> trades(List<Pair> listings) {
+        List<CompletableFuture<List<Print>>> parts =
+                listings.stream().map(pair -> data.trades(pair.id())).toList();
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> (markets, out) -> {
+                    out.text("pair", listings.getLast().name()).name("trades").array();
+                    int left =
+                            parts.stream().mapToInt(part -> part.join().size()).sum();
+                    for (int i = 0; i < parts.size(); i++) {
+                        for (Print trade : parts.get(i).join()) {
+                            if (left-- <= MarketData.RECENT_TRADES) {
+                                writeTrade(listings.get(i).id(), trade, markets, out);
+                            }
+                        }
+                    }
+                    out.endArray();
+                });
     }
 
     static Json message(Item item, Markets markets, Json out) {
@@ -44,6 +58,7 @@ record Prices(MarketData data) {
                         .number("time_us", timeMicros);
                 writeTrade(pair, trade, markets, out.name("trade"));
             }
+            case OrderNews news -> writeOrders(news, markets, out.object().text("type", "orders"));
             case PairNews news -> Notices.write(news.notice(), markets, out);
             case AuctionNews(int pair, long seq, long timeMicros, PairState state, Auction auction) -> {
                 out.object()
@@ -97,6 +112,19 @@ record Prices(MarketData data) {
         writeTrades(pair, update.trades(), markets, out);
         writeLevel(pair, update.bestBid(), markets, out.name("best_bid"));
         writeLevel(pair, update.bestAsk(), markets, out.name("best_ask"));
+    }
+
+    private static void writeOrders(OrderNews news, Markets markets, Json out) {
+        out.text("pair", markets.pair(news.pair()).name())
+                .number("seq", news.seq())
+                .number("time_us", news.timeMicros());
+        out.name("orders").array();
+        for (PublicOrder order : news.orders()) {
+            out.object().number("public_id", order.publicId()).word("side", order.side());
+            Reports.writeTerms(news.pair(), order.price(), order.quantity(), markets, out);
+            (order.tradeSeq() == 0 ? out : out.number("trade_seq", order.tradeSeq())).endObject();
+        }
+        out.endArray().flag("completes_book", news.completesBook());
     }
 
     private static void writeSide(String name, int pair, List<Level> levels, Markets markets, Json out) {

@@ -53,7 +53,7 @@ final class Reports {
         switch (report.event) {
             case ACCEPTED -> writeAccepted(report, markets, out);
             case REFUSED, REJECTED, UNKNOWN -> writeDenied(report, markets, out);
-            case RESTING, FILL, DONE, REVERSAL, PULLED -> writeResult(report, markets, out);
+            case RESTING, WAITING, TRIGGERED, FILL, DONE, REVERSAL, PULLED -> writeResult(report, markets, out);
         }
     }
 
@@ -64,7 +64,9 @@ final class Reports {
 
     static Json writePairs(int shard, Markets markets, Json out) {
         out.name("pairs").array();
-        markets.listing().pairs().stream().filter(pair -> pair.shard() == shard).forEach(pair -> out.text(pair.name()));
+        markets.listing().latestPairs().stream()
+                .filter(pair -> pair.shard() == shard)
+                .forEach(pair -> out.text(pair.name()));
         return out.endArray();
     }
 
@@ -113,6 +115,15 @@ final class Reports {
                 .text("fee_asset", markets.asset(asset).name());
     }
 
+    static Json writeRebate(int pair, Side side, long rebate, Markets markets, Json out) {
+        if (rebate == 0) {
+            return out;
+        }
+        int asset = markets.pair(pair).paidAsset(side);
+        return out.amount("rebate", rebate, markets.unitSize(asset))
+                .text("rebate_asset", markets.asset(asset).name());
+    }
+
     static Json markReversed(boolean reversed, Json out) {
         return reversed ? out.flag("reversed", true) : out;
     }
@@ -122,6 +133,12 @@ final class Reports {
             out.amount("price", price, markets.tickSize(pair));
         }
         out.amount("quantity", quantity, markets.lotSize(pair));
+    }
+
+    static void writeStopPrice(int pair, long ticks, Markets markets, Json out) {
+        if (ticks != 0) {
+            out.amount("stop_price", ticks, markets.tickSize(pair));
+        }
     }
 
     private static @Nullable Reason reasonOf(Report report) {
@@ -139,6 +156,7 @@ final class Reports {
         out.word("action", request.action);
         if (request.isPriced()) {
             writeTerms(report.pair, report.price, report.quantity, markets, out);
+            writeStopPrice(report.pair, request.stopPrice(), markets, out);
         }
         if (request.action == Action.CANCEL || request.action == Action.REPLACE) {
             out.number("target_client_order_id", request.target);
@@ -198,6 +216,7 @@ final class Reports {
                     report.fee,
                     markets,
                     out);
+            writeRebate(report.pair, report.side, report.rebate, markets, out);
             out.number("history", markets.listing().historyAt(report.tradeTimeMicros));
         }
         if (report.missed != null) {
@@ -205,6 +224,9 @@ final class Reports {
             if (report.order == null) {
                 out.amount("total", report.missed.total(), markets.lotSize(report.pair));
             }
+        }
+        if (report.publicId != 0) {
+            out.number("public_id", report.publicId);
         }
         if (report.level) {
             out.amount("level_price", report.levelPrice, markets.tickSize(report.pair));
@@ -226,6 +248,7 @@ final class Reports {
     static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
         out.amount("total", order.total(), markets.lotSize(pair))
                 .amount("filled", order.filled(), markets.lotSize(pair));
+        writeStopPrice(pair, order.stopPrice(), markets, out);
         writeLabel(order.label(), out);
     }
 

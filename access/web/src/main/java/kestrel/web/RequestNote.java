@@ -3,7 +3,7 @@ package kestrel.web;
 import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
-import kestrel.protocol.Reason;
+import kestrel.client.TermsReader;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What the gateway knows of a request, and funds' answer lacks: the name of a pair that is not listed, and why its terms are bad. */
 record RequestNote(String pairName, @Nullable HttpError badTerms) {
     void write(Report answer, Markets markets, Json out) {
-        if (badTerms != null && isFirstRejection(answer)) {
+        if (badTerms != null && TermsReader.upholdsFault(answer)) {
             out.word("event", Event.REJECTED).number("account", answer.account);
             out.number("client_order_id", answer.clientOrderId).text("reason", badTerms.code());
             out.text("pair", pairName);
@@ -27,10 +27,6 @@ record RequestNote(String pairName, @Nullable HttpError badTerms) {
 
     @Nullable
     HttpError errorOf(Report answer) {
-        return badTerms != null && isFirstRejection(answer) ? badTerms : Reports.errorOf(answer);
-    }
-
-    private static boolean isFirstRejection(Report answer) {
-        return answer.event == Event.REJECTED && answer.reason != Reason.REPEATED;
+        return badTerms != null && TermsReader.upholdsFault(answer) ? badTerms : Reports.errorOf(answer);
     }
 }

@@ -5,12 +5,14 @@ import kestrel.client.ClientException;
 import kestrel.client.LadderReader;
 import kestrel.client.Markets;
 import kestrel.client.TermsReader;
+import kestrel.protocol.Fingerprint;
+import kestrel.protocol.OrderType;
+import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
-import kestrel.web.Field.OrderType;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a client's fields into a request. Each is marked {@code once}, so that sending it again is always safe. */
@@ -26,7 +28,7 @@ final class Requests {
 
     /**
      * Returns what is wrong with the terms, if anything. Such a request is left without a quantity, and must still go to funds, which
-     * alone knows whether it was answered before its pair was listed. See {@link RequestNote}.
+     * alone knows whether it was answered before its pair was listed or relisted. See {@link RequestNote}.
      */
     static @Nullable HttpError read(Operation operation, Fields fields, Markets markets, Request into) {
         long account = fields.count(Field.ACCOUNT);
@@ -43,23 +45,29 @@ final class Requests {
         }
         into.firstSentMicros = fields.micros(Field.FIRST_SENT);
         into.resent = fields.flag(Field.RESENT) || fields.has(Field.FIRST_SENT);
-        into.with(fields.hasAny(OPTIONS) ? options(fields) : ONCE);
+        RequestOptions options = fields.hasAny(OPTIONS) ? options(fields) : ONCE;
+        into.with(options);
+        if (operation == Operation.QUOTE && Quotes.verdict(into) != null) {
+            Fingerprint.addEarlier(into, markets.listing(), copy -> {
+                ladder(fields, markets, copy.pair).toQuote(account, id, copy).with(options);
+                return true;
+            });
+        }
+        TermsReader terms = new TermsReader();
         try {
-            new TermsReader().require(into, fields, markets);
+            terms.require(into, fields, markets);
             return null;
         } catch (ClientException e) {
-            // A protect may have a quantity of zero.
-            into.quantity = operation == Operation.PROTECT ? -1 : 0;
-            into.maxSpend = 0;
+            terms.keepFromActing(into, fields, markets);
             return HttpError.of(e);
         }
     }
 
     private static void order(Fields fields, long account, long id, int pair, Request into) {
         Side side = fields.choice(Field.SIDE, SIDES, Side.BUY);
-        boolean market = fields.choice(Field.TYPE, TYPES, OrderType.LIMIT) == OrderType.MARKET;
-        TimeInForce tif = fields.choice(Field.TIF, TIFS, market ? TimeInForce.IOC : TimeInForce.GTC);
-        into.limit(account, id, pair, side, tif, 0, 0).market = market;
+        OrderType type = fields.choice(Field.TYPE, TYPES, OrderType.LIMIT);
+        TimeInForce tif = fields.choice(Field.TIF, TIFS, type.isMarket() ? TimeInForce.IOC : TimeInForce.GTC);
+        into.ofType(account, id, pair, side, type, tif);
     }
 
     private static LadderReader ladder(Fields fields, Markets markets, int pair) {

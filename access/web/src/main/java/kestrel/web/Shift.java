@@ -1,8 +1,13 @@
 package kestrel.web;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -48,6 +53,8 @@ final class Shift {
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Use, KeySession> sessions = new HashMap<>();
     private final Json json = new Json();
+    private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+    private final CharBuffer decoded = CharBuffer.allocate(Limits.BODY_BYTES);
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
@@ -80,6 +87,15 @@ final class Shift {
         if (Arrays.stream(pairs).anyMatch(loop.doors()::isCutFrom)) {
             throw HttpError.cutOff();
         }
+    }
+
+    /** Netty's own check takes a byte at a time, which was a twelfth of the thread's work. */
+    boolean isUtf8(ByteBuf message) {
+        int length = message.readableBytes();
+        message.getBytes(message.readerIndex(), scratch, 0, length);
+        return !utf8.reset()
+                .decode(ByteBuffer.wrap(scratch, 0, length), decoded.clear(), true)
+                .isError();
     }
 
     /** An empty writer, which is the caller's until it next gives up the thread or calls this. */

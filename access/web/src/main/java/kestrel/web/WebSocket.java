@@ -21,7 +21,6 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
@@ -188,7 +187,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
         upgrade.headers().set(headers);
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
-        channel.pipeline().addLast(new Utf8FrameValidator(false), socket.new Fragments(), socket);
+        channel.pipeline().addLast(socket.new Fragments(), socket);
         channel.config().setAutoRead(true);
         socket.shift.watch(socket, channel);
         socket.attempt(() -> socket.stream = streams.apply(socket));
@@ -364,8 +363,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                         && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
             close(new HttpError(413, "too_large", "a message is over 64 KiB"));
         } else {
-            close(HttpError.malformed("a frame breaks the WebSocket protocol"));
+            close(brokenFrame());
         }
+    }
+
+    private static HttpError brokenFrame() {
+        return HttpError.malformed("a frame breaks the WebSocket protocol");
     }
 
     private void ping() {
@@ -427,6 +430,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                 end();
                 sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
             }
+            case TextWebSocketFrame text when !shift.isUtf8(text.content()) -> close(brokenFrame());
             default -> served.onMessage(frame.content());
         }
     }

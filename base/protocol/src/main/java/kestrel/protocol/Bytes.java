@@ -40,6 +40,19 @@ public final class Bytes {
         return at + 1;
     }
 
+    /** For text that is known to be ASCII. Returns the offset after it. */
+    @SuppressWarnings("deprecation") // The one way to copy a string's bytes in bulk without allocating.
+    public static int putAscii(byte[] bytes, int offset, String text) {
+        text.getBytes(0, text.length(), bytes, offset);
+        return offset + text.length();
+    }
+
+    /** A character for each byte. */
+    @SuppressWarnings("deprecation") // The other constructors are too long to be inlined.
+    public static String getAscii(byte[] bytes, int offset, int length) {
+        return new String(bytes, 0, offset, length);
+    }
+
     public static int crc32c(byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, offset, length);

@@ -6,6 +6,7 @@ package kestrel.protocol;
  * @param timeMicros when it ended
  * @param price in ticks; zero for a market order
  * @param total in lots, including what filled. It is zero, as are the price and what filled, if the terms were not found
+ * @param stopPrice in ticks, of a stop that never entered its book; otherwise zero
  */
 public record ClosedOrder(
         long timeMicros,
@@ -16,7 +17,8 @@ public record ClosedOrder(
         long total,
         long filled,
         Outcome outcome,
-        String label) {
+        String label,
+        long stopPrice) {
     public static ClosedOrder read(Decoder in) {
         return new ClosedOrder(
                 in.varint(),
@@ -27,11 +29,12 @@ public record ClosedOrder(
                 in.varint(),
                 in.varint(),
                 in.openCode(Outcome.values()),
-                RequestOptions.readLabel(in));
+                RequestOptions.readLabel(in),
+                in.varint());
     }
 
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).code(side);
-        out.varint(price).varint(total).varint(filled).code(outcome).text(label);
+        out.varint(price).varint(total).varint(filled).code(outcome).text(label).varint(stopPrice);
     }
 }

@@ -1,6 +1,6 @@
 package kestrel.protocol;
 
-/** Why an order ended as {@link Outcome#EXPIRED}, unless it is an {@code ioc} that has reached its own limit price. Ordinals are stored codes. */
+/** Why an order ended as {@link Outcome#WORK_LIMIT} or {@link Outcome#EXPIRED}, unless it is an {@code ioc} that has reached its own limit price. Ordinals are stored codes. */
 public enum Detail {
     /** The next price lies beyond a market order's band. */
     BAND,
@@ -9,5 +9,11 @@ public enum Detail {
     /** Its expiry time came before it could rest. */
     DEADLINE,
     /** A market order has found nothing more on the other side. */
-    EMPTY_BOOK
+    EMPTY_BOOK,
+    /** It has made as many trades as one request may. */
+    TRADES,
+    /** It has passed over as many of its own orders as one request may. */
+    OWN_ORDERS,
+    /** A resting order's expiry time came while it ran, or might have for a {@code fok}. */
+    MAKER_EXPIRY
 }

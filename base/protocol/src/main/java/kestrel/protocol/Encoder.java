@@ -121,17 +121,13 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        // Labels are written several times for each FIX order, and are ASCII.
-        int start = size;
+        return value.isEmpty() ? u8(0) : blob(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** As {@link #text}, for what is known to be ASCII, such as a label. */
+    public Encoder ascii(String value) {
         int at = varint(value.length()).reserve(value.length());
-        for (int i = 0; i < value.length(); i++) {
-            char next = value.charAt(i);
-            if (next > Byte.MAX_VALUE) {
-                rewind(start);
-                return blob(value.getBytes(StandardCharsets.UTF_8));
-            }
-            bytes[at + i] = (byte) next;
-        }
+        Bytes.putAscii(bytes, at, value);
         return this;
     }
 

@@ -25,6 +25,12 @@ public final class Fields {
     private final long numberTags;
     private final long blobTags;
 
+    private Fields(byte[] bytes, long numberTags, long blobTags) {
+        this.bytes = bytes;
+        this.numberTags = numberTags;
+        this.blobTags = blobTags;
+    }
+
     private Fields(byte[] bytes) {
         this.bytes = bytes;
         long numbers = 0;
@@ -78,14 +84,22 @@ public final class Fields {
     }
 
     public Fields with(Field field, long number) {
+        int tag = field.tag();
+        if (number != 0
+                && tag < Long.SIZE - 1
+                && (numberTags | blobTags) >>> tag == 0
+                && bytes.length < MAX_BYTES / 2) {
+            // Each FIX request has its fields added like this, in their order.
+            byte[] longer = Arrays.copyOf(bytes, bytes.length + 1 + Cursor.lengthOf(number));
+            Bytes.putVarint(longer, Bytes.putVarint(longer, bytes.length, 2L * tag), number);
+            return new Fields(longer, numberTags | bit(tag), blobTags);
+        }
         Encoder entry = new Encoder(2 * Encoder.MAX_VARINT_BYTES);
-        return put(
-                field.tag(),
-                number == 0 ? entry : entry.varint(2L * field.tag()).varint(number));
+        return put(tag, number == 0 ? entry : entry.varint(2L * tag).varint(number));
     }
 
     public Fields with(Field field, byte[] value) {
-        Encoder entry = new Encoder();
+        Encoder entry = new Encoder(value.length + 2 * Encoder.MAX_VARINT_BYTES);
         return put(
                 field.tag(),
                 value.length == 0

@@ -191,7 +191,7 @@ public final class Ladder {
             long[] sorted = levels[side.ordinal()];
             int at = ends[side.ordinal()];
             if (at < sorted.length) {
-                for (; at > 0 && isBetter(side, ticks, sorted[at - 2]); at -= 2) {
+                for (; at > 0 && precedes(side, ticks, lots, sorted, at - 2); at -= 2) {
                     System.arraycopy(sorted, at - 2, sorted, at, 2);
                 }
                 sorted[at] = ticks;
@@ -206,6 +206,11 @@ public final class Ladder {
             Ladder ladder = new Ladder(copy(Side.BUY), copy(Side.SELL));
             Arrays.fill(ends, 0);
             return ladder;
+        }
+
+        /** Only a quote that fails has equal prices. Even its bytes must not depend on the order of adding. */
+        private static boolean precedes(Side side, long ticks, long lots, long[] sorted, int at) {
+            return ticks == sorted[at] ? lots < sorted[at + 1] : isBetter(side, ticks, sorted[at]);
         }
 
         private long[] copy(Side side) {

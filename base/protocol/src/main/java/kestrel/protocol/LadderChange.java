@@ -19,6 +19,9 @@ public final class LadderChange {
         TRIP,
         /** The same, for a {@link ValueLimit}. */
         VALUE_TRIP,
+
+        /** The self-trade rule has ended a level, for an order of another account of the same firm. */
+        FIRM,
         /** What a client reads for a cause of a later release. The venue never writes it. */
         OTHER
     }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Levels of one ladder as a shard reports them, and a cursor over them: {@link #next} sets the fields.
  *
  * <p>A level is a byte of flags, the signed steps of its quote's id (if that differs) and of its price from the level
- * before, and its total. Its filled lots and their value follow if it has traded, and its outcome if it has ended.
+ * before, and its total. Its filled lots and their value follow if it has traded, and its outcome if it has ended, or its public id if it
+ * stands and is not new.
  */
 public final class LevelList {
     private static final Outcome[] OUTCOMES = Outcome.values();
@@ -15,7 +16,8 @@ public final class LevelList {
     private static final int OTHER_QUOTE = 2;
     private static final int TRADED = 4;
     private static final int ENDED = 8;
-    private static final int MAX_LEVEL_BYTES = 2 + 5 * Encoder.MAX_VARINT_BYTES;
+    private static final int KEPT = 16;
+    private static final int MAX_LEVEL_BYTES = 2 + 6 * Encoder.MAX_VARINT_BYTES;
 
     /** The client order id of the quote that made the level. */
     public long quoteId;
@@ -28,6 +30,8 @@ public final class LevelList {
     /** Null if it stands. */
     public @Nullable Outcome outcome;
 
+    private long keptId;
+    private int index;
     private final Encoder bytes = new Encoder(0);
     private final Decoder in = Decoder.lenient();
 
@@ -38,12 +42,26 @@ public final class LevelList {
 
     public void add(
             long id, Side newSide, long ticks, long lots, long filledLots, long value, @Nullable Outcome ending) {
+        add(id, newSide, ticks, lots, filledLots, value, ending, 0);
+    }
+
+    /** The public id is zero unless the level stands, and stood before. */
+    public void add(
+            long id,
+            Side newSide,
+            long ticks,
+            long lots,
+            long filledLots,
+            long value,
+            @Nullable Outcome ending,
+            long publicId) {
         int at = bytes.reserve(MAX_LEVEL_BYTES);
         byte[] to = bytes.array();
         to[at++] = (byte) ((newSide == Side.SELL ? SELL : 0)
                 | (id == quoteId ? 0 : OTHER_QUOTE)
                 | (filledLots == 0 ? 0 : TRADED)
-                | (ending == null ? 0 : ENDED));
+                | (ending == null ? 0 : ENDED)
+                | (publicId == 0 ? 0 : KEPT));
         if (id != quoteId) {
             at = Bytes.putVarint(to, at, Encoder.zigzag(id - quoteId));
         }
@@ -53,6 +71,9 @@ public final class LevelList {
         }
         if (ending != null) {
             to[at++] = (byte) ending.ordinal();
+        }
+        if (publicId != 0) {
+            at = Bytes.putVarint(to, at, Encoder.zigzag(publicId));
         }
         bytes.rewind(at);
         quoteId = id;
@@ -67,6 +88,7 @@ public final class LevelList {
     public LevelList rewind() {
         in.wrap(bytes);
         quoteId = 0;
+        index = -1;
         price = 0;
         return this;
     }
@@ -83,7 +105,14 @@ public final class LevelList {
         filled = (flags & TRADED) != 0 ? in.varint() : 0;
         filledValue = (flags & TRADED) != 0 ? in.varint() : 0;
         outcome = (flags & ENDED) != 0 ? in.openCode(OUTCOMES) : null;
+        keptId = (flags & KEPT) != 0 ? in.signed() : 0;
+        index++;
         return true;
+    }
+
+    /** Of a level that stands after the change with this number. */
+    public long publicId(long pairSeq) {
+        return keptId != 0 ? keptId : PublicIds.ofLevel(pairSeq, index);
     }
 
     public long open() {

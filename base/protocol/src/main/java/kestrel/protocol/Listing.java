@@ -124,6 +124,20 @@ public record Listing(
         return shards + 1;
     }
 
+    /** Each pair once, with its latest id and terms. */
+    public List<Pair> latestPairs() {
+        return pairs.stream().filter(pair -> pair.state() != PairState.RELISTED).toList();
+    }
+
+    /** All the ids and terms that the pair has had, oldest first. */
+    public List<Pair> listingsOf(Pair pair) {
+        return pair.hasPredecessor() || pair.state() == PairState.RELISTED
+                ? pairs.stream()
+                        .filter(other -> other.origin() == pair.origin())
+                        .toList()
+                : List.of(pair);
+    }
+
     public BigDecimal lotSize(Pair pair) {
         return assets.get(pair.base()).amount(pair.lotUnits()).stripTrailingZeros();
     }

@@ -8,8 +8,10 @@ package kestrel.protocol;
  * @param total in lots, including what has filled
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
  *     {@linkplain RequestOptions#isTracked tracked} and had a fill under a release before 0.6.0
+ * @param stopPrice in ticks, of a stop that has yet to enter its book; otherwise zero. Such an order has no fills, so it is written in
+ *     place of their value
  */
-public record OrderState(String label, long price, long total, long filled, long filledValue) {
+public record OrderState(String label, long price, long total, long filled, long filledValue, long stopPrice) {
     /** Nothing has filled, and nothing else is known. */
     public static final OrderState NONE = new OrderState("", 0, 0, 0, 0);
 
@@ -18,6 +20,20 @@ public record OrderState(String label, long price, long total, long filled, long
 
     /** As {@link #OF_REQUESTER}, for the maker in a trade or in a maker's {@code done}. */
     public static final int OF_MAKER = OF_REQUESTER | 1 << 5;
+
+    public OrderState(String label, long price, long total, long filled, long filledValue) {
+        this(label, price, total, filled, filledValue, 0);
+    }
+
+    /** Of an order that has had no event. */
+    public static OrderState ofNew(Request order) {
+        return new OrderState(
+                order.options.label(), order.price, order.quantity, 0, 0, order.isTriggered() ? 0 : order.stopPrice());
+    }
+
+    public boolean waits() {
+        return stopPrice != 0;
+    }
 
     public static long addValue(long filledValue, long price, long lots) {
         long sum = filledValue + Math.multiplyExact(price, lots);
@@ -30,19 +46,28 @@ public record OrderState(String label, long price, long total, long filled, long
     }
 
     public void write(Encoder out) {
-        write(label, price, total, filled, filledValue, out);
+        writeAmounts(out.ascii(label));
+    }
+
+    /** All but the label. */
+    public void writeAmounts(Encoder out) {
+        out.varint(price).varint(total).varint(filled).varint(filled == 0 ? stopPrice : filledValue);
     }
 
     /** For a caller that would make a state only to write it. */
     public static void write(String label, long price, long total, long filled, long filledValue, Encoder out) {
-        out.text(label).varint(price).varint(total).varint(filled).varint(filledValue);
+        out.ascii(label).varint(price).varint(total).varint(filled).varint(filledValue);
     }
 
     public static OrderState read(Decoder in) {
         return readAfter(RequestOptions.readLabel(in), in);
     }
 
-    static OrderState readAfter(String label, Decoder in) {
-        return new OrderState(label, in.varint(), in.varint(), in.varint(), in.varint());
+    public static OrderState readAfter(String label, Decoder in) {
+        long price = in.varint();
+        long total = in.varint();
+        long filled = in.varint();
+        long last = in.varint();
+        return new OrderState(label, price, total, filled, filled == 0 ? 0 : last, filled == 0 ? last : 0);
     }
 }

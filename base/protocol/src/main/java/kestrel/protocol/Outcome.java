@@ -23,6 +23,10 @@ public enum Outcome {
     AUCTION,
     /** A quote that was on its way when its account's protection tripped. It has had no effect. */
     PROTECTION_TRIPPED,
+    /** The pair's last trade has already reached the stop price. */
+    WOULD_TRIGGER,
+    /** A replace has a stop price for an order on the book, a price for a stop market order, or none for a stop limit order. */
+    WRONG_TYPE,
     // A quote that has failed for the Reason of the same name, and so has pulled its account's ladder.
     BAD_PRICE,
     BAD_QUANTITY,
@@ -32,11 +36,15 @@ public enum Outcome {
     TOO_MANY_LEVELS,
     BAD_TIME,
     BAD_TIF,
+    /** Also of an order, a replace or a quote that reached its shard over a second late, since its partition was away. */
     STALE,
     ABOVE_MAX_QUANTITY,
     INSUFFICIENT_FUNDS,
     TOO_MANY_ORDERS,
     RATE_LIMITED,
+    // An order or a quote that was on its way when its pair ended.
+    PAIR_DELISTED,
+    PAIR_RELISTED,
     /** What a client reads for an outcome of a later release. The venue never writes it. It stays last. */
     OTHER
 }

@@ -1,13 +1,23 @@
 package kestrel.protocol;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
 /**
  * A market. Inside the venue, prices are in ticks, quantities in lots and money in units.
+ *
+ * <p>An id keeps its grid for good. A pair that is relisted gets a new id under its old name, so that whatever names the old one is
+ * still read as it was meant.
  *
  * @param base the id of the asset bought and sold
  * @param quote the id of the asset that prices are in
  * @param lotUnits base units in one lot
  * @param tickLotUnits quote units that one lot costs at a price of one tick
+<<<<<<< HEAD
  * @param inPause only in news of a change to the pair: whether a breaker had it paused just after that change
+=======
+ * @param origin the id that the pair was first listed with, under which its sequence numbers count
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
  */
 public record Pair(
         int id,
@@ -22,7 +32,11 @@ public record Pair(
         int shard,
         PairState state,
         Protection protection,
+<<<<<<< HEAD
         boolean inPause) {
+=======
+        int origin) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public static final int BPS = 10_000;
     public static final int DEFAULT_MARKET_BAND_BPS = 1000;
     public static final int MAX_MARKET_BAND_BPS = 1_000_000;
@@ -86,7 +100,8 @@ public record Pair(
                 marketBandBps,
                 shard,
                 PairState.OPEN,
-                Protection.NONE);
+                Protection.NONE,
+                id);
     }
 
     public Pair placed(int newId, int newShard) {
@@ -103,7 +118,98 @@ public record Pair(
                 newShard,
                 state,
                 protection,
+<<<<<<< HEAD
                 inPause);
+=======
+                newId);
+    }
+
+    /** These terms, as the next listing of an earlier pair. */
+    public Pair succeeding(Pair earlier, int newId) {
+        return new Pair(
+                newId,
+                earlier.name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                earlier.shard,
+                state,
+                protection,
+                earlier.origin);
+    }
+
+    public Pair withGrid(long newLotUnits, long newTickLotUnits) {
+        return new Pair(
+                id,
+                name,
+                base,
+                quote,
+                newLotUnits,
+                newTickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                shard,
+                state,
+                protection,
+                origin);
+    }
+
+    private Pair withOrigin(int first) {
+        return new Pair(
+                id,
+                name,
+                base,
+                quote,
+                lotUnits,
+                tickLotUnits,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                shard,
+                state,
+                protection,
+                first);
+    }
+
+    public boolean hasPredecessor() {
+        return origin != id;
+    }
+
+    /** A price of another of its listings, rounded to the nearest of these ticks. Zero if no order could have that. */
+    public long ticksOf(Pair other, long ticks) {
+        BigDecimal count = product(ticks, other.tickLotUnits)
+                .multiply(BigDecimal.valueOf(lotUnits))
+                .divide(product(other.lotUnits, tickLotUnits), 0, RoundingMode.HALF_DOWN);
+        return count.compareTo(BigDecimal.valueOf(Long.MAX_VALUE / tickLotUnits)) > 0 ? 0 : count.longValueExact();
+    }
+
+    /** The same for a quantity, rounded down. */
+    public long lotsOf(Pair other, long lots) {
+        return product(lots, other.lotUnits)
+                .divideToIntegralValue(BigDecimal.valueOf(lotUnits))
+                .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                .longValueExact();
+    }
+
+    /** Whether {@link #ticksOf} has no need to round. */
+    public boolean isOnTick(Pair other, long ticks) {
+        BigDecimal scaled = product(ticks, other.tickLotUnits).multiply(BigDecimal.valueOf(lotUnits));
+        return scaled.remainder(product(other.lotUnits, tickLotUnits)).signum() == 0;
+    }
+
+    /** Whether {@link #lotsOf} has no need to round. */
+    public boolean isOnLot(Pair other, long lots) {
+        return product(lots, other.lotUnits).remainder(product(1, lotUnits)).signum() == 0;
+    }
+
+    private static BigDecimal product(long a, long b) {
+        return BigDecimal.valueOf(a).multiply(BigDecimal.valueOf(b));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withFees(int makerBps, int takerBps) {
@@ -120,7 +226,11 @@ public record Pair(
                 shard,
                 state,
                 protection,
+<<<<<<< HEAD
                 inPause);
+=======
+                origin);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withState(PairState next) {
@@ -137,7 +247,11 @@ public record Pair(
                 shard,
                 next,
                 protection,
+<<<<<<< HEAD
                 inPause);
+=======
+                origin);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withProtection(Protection next) {
@@ -154,6 +268,7 @@ public record Pair(
                 shard,
                 state,
                 next,
+<<<<<<< HEAD
                 inPause);
     }
 
@@ -172,6 +287,9 @@ public record Pair(
                 state,
                 protection,
                 paused);
+=======
+                origin);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Quote units. Like all money arithmetic here, throws {@link ArithmeticException} on overflow. */
@@ -204,17 +322,20 @@ public record Pair(
         return paidAsset(side.opposite());
     }
 
-    /** Rounds up, and is at most {@code received}. Split so that no product overflows. */
+    /** Rounds up, and is at most {@code received}. */
     public static long fee(long received, int bps) {
-        long rate = Math.min(bps, BPS);
-        return received / BPS * rate + Math.ceilDiv(received % BPS * rate, BPS);
+        return FeeRates.fee(received, FeeRates.ofBps(bps));
     }
 
     public void write(Encoder out) {
         out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
         out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
         boolean isProtected = !protection.equals(Protection.NONE);
+<<<<<<< HEAD
         Fields fields = protection.breaker().addTo(Fields.NONE).with(PairField.IN_PAUSE, inPause ? 1 : 0);
+=======
+        Fields fields = protection.breaker().addTo(Fields.NONE).with(PairField.IDS_SINCE_ORIGIN, (long) id - origin);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         out.u8(state.ordinal() | (isProtected ? PROTECTED : 0) | (fields.isEmpty() ? 0 : TAGGED));
         if (isProtected) {
             protection.write(out);
@@ -242,6 +363,10 @@ public record Pair(
         Fields fields = (code & TAGGED) == 0 ? Fields.NONE : PairField.read(in);
         return pair.withState(state)
                 .withProtection(protection.with(Breaker.of(fields)))
+<<<<<<< HEAD
                 .withPause(fields.number(PairField.IN_PAUSE) != 0);
+=======
+                .withOrigin(Decoder.toCount(pair.id - fields.number(PairField.IDS_SINCE_ORIGIN)));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 }

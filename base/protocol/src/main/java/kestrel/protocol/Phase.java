@@ -36,6 +36,7 @@ public enum Phase {
     public Phase next(PairState state, boolean pauseIsOver) {
         return switch (state) {
             case AUCTION -> AUCTION;
+            case DELISTED, RELISTED -> this;
             case HALTED, CANCEL_ONLY, OTHER -> collects() ? SUSPENDED : CONTINUOUS;
             case OPEN, POST_ONLY -> (this == BREAKER || this == SUSPENDED) && !pauseIsOver ? BREAKER : CONTINUOUS;
         };

@@ -16,7 +16,11 @@ public record PhaseChange(int pair, long pairSeq, Kind kind, long price, long vo
         BREAKER,
         SUSPENDED,
         /** An operator has given the pair a reference price. */
-        REFERENCE;
+        REFERENCE,
+        /** The pair's orders have all ended, and so has the pair. */
+        DELISTED,
+        /** The first step under a new id, after the orders of the old one have ended. Its price is the reference that it takes over. */
+        RELISTED;
 
         public static Kind entering(Phase phase) {
             return switch (phase) {
@@ -29,7 +33,7 @@ public record PhaseChange(int pair, long pairSeq, Kind kind, long price, long vo
 
         public Phase after(Phase before) {
             return switch (this) {
-                case UNCROSS -> Phase.CONTINUOUS;
+                case UNCROSS, DELISTED, RELISTED -> Phase.CONTINUOUS;
                 case AUCTION -> Phase.AUCTION;
                 case BREAKER -> Phase.BREAKER;
                 case SUSPENDED -> Phase.SUSPENDED;

@@ -1,5 +1,8 @@
 package kestrel.protocol;
 
+import static kestrel.protocol.VarintWindow.READ_BYTES;
+import static kestrel.protocol.VarintWindow.after;
+
 /**
  * A request in a shard's log that has no options and touches no order but its own, with its one or two events. Nine in ten
  * are like that. Only its head is decoded; the rest is found by counting where varints end, and can be copied as it is.
@@ -7,19 +10,8 @@ package kestrel.protocol;
  * <p>The kinds of request and the lengths of their numbers are as good as random, so nothing here branches on them.
  */
 public final class PlainResult {
-    /** A longer result is left to the general reader. */
-    private static final int WINDOW_BYTES = 48;
-
-    /** The array must go on this far beyond a result's start, since whole words are read and copied. */
-    static final int READ_BYTES = Long.SIZE + 2 * Long.BYTES;
-
     /** A longer one carries flags. */
     private static final int MAX_PAIR_BYTES = 4;
-
-    private static final long TOP_BITS = 0x8080_8080_8080_8080L;
-
-    /** Multiplying by it collects the top bit of each byte in the top byte. */
-    private static final long COLLECTOR = 0x0002_0408_1020_4081L;
 
     private static final int DONE = LaneRecord.DONE.firstByte();
     private static final int OF_TARGET = Subject.TARGET.ordinal() << ResultWriter.SUBJECT_SHIFT;
@@ -66,7 +58,7 @@ public final class PlainResult {
         int isPriced = 1 - isZero(action ^ Action.CANCEL.ordinal());
 
         // The lowest bit is always the last byte of what has been passed, which at first is the request's first byte.
-        long ends = varintEnds(source, start) | 1;
+        long ends = VarintWindow.ends(source, start) | 1;
         ends &= ends - hasAccount;
         int sessionAt = after(ends);
         ends &= ends - hasNumber;
@@ -98,7 +90,7 @@ public final class PlainResult {
         int secondReleased = after(ends);
         ends &= ends - hasSecond;
         int end = after(ends);
-        if (end > Math.min(WINDOW_BYTES, entry.remaining())
+        if (end > Math.min(VarintWindow.BYTES, entry.remaining())
                 || pairEnd - pairAt > MAX_PAIR_BYTES
                 || isOwnEvent(source[start + event]) == 0
                 || (end < entry.remaining() && !RequestCodec.startsRequest(source[start + end]))) {
@@ -149,20 +141,6 @@ public final class PlainResult {
         return (byte) ((restingByte & restingMask) | (((event ^ DONE) | doneByte) & ~restingMask));
     }
 
-    /** A bit for each byte of the window whose top bit is clear. */
-    private static long varintEnds(byte[] source, int start) {
-        long ends = 0;
-        for (int at = 0; at < WINDOW_BYTES; at += Long.BYTES) {
-            ends |= ((~Bytes.getLong(source, start + at) & TOP_BITS) * COLLECTOR) >>> (Long.SIZE - Byte.SIZE) << at;
-        }
-        return ends;
-    }
-
-    /** Beyond the window if no end is left. */
-    private static int after(long ends) {
-        return Long.numberOfTrailingZeros(ends) + 1;
-    }
-
     private static int isOwnEvent(byte firstByte) {
         return (int) (OWN_EVENTS >>> ((firstByte & 0xFF) >> 2)) & isZero(firstByte & RequestCodec.ACTION_MASK);
     }
@@ -173,12 +151,6 @@ public final class PlainResult {
     }
 
     private long varint(byte[] source, int at, int length) {
-        if (length >= Long.BYTES) {
-            return longVarint.wrap(source, at, length).varint();
-        }
-        long bits = Bytes.getLong(source, at) & ((1L << (length * Byte.SIZE)) - 1);
-        bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
-        bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
-        return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
+        return VarintWindow.varint(source, at, length, longVarint);
     }
 }

@@ -61,6 +61,9 @@ public enum Reason {
     PROTECTION_TRIPPED(false),
     /** A side of a quote has more than {@link Ladder#MAX_LEVELS}. Clients meet it only as that quote's outcome. */
     TOO_MANY_LEVELS(false),
+    PAIR_DELISTED(false),
+    /** The request was made for a tick and lot that its pair no longer has. */
+    PAIR_RELISTED(false),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

@@ -14,6 +14,9 @@ public enum Removal {
     PROTECTION,
     /** The same, for its limit across pairs. */
     VALUE_LIMIT,
+    // Made by the shard itself, as it learns that the pair has ended.
+    PAIR_DELISTED,
+    PAIR_RELISTED,
     /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
     OTHER;
 

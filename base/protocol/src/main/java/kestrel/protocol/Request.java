@@ -77,6 +77,12 @@ public final class Request {
         return this;
     }
 
+    /** An order whose amounts have yet to be set. */
+    public Request ofType(long account, long id, int pair, Side side, OrderType type, TimeInForce tif) {
+        limit(account, id, pair, side, tif, 0, 0).market = type.isMarket();
+        return type.isStop() ? withStop(0) : this;
+    }
+
     public Request cancel(long account, long id, int pair, long target) {
         reset(Action.CANCEL, account, id, pair);
         this.target = target;
@@ -122,9 +128,25 @@ public final class Request {
         return this;
     }
 
-    /** Call it after the method that sets the terms, which clears the options. A quote or protect keeps the terms that are among its fields. */
+    /**
+     * Makes an order wait for a trade at this price, or has a replace give its target that. Call it after the method that sets the
+     * terms. A price that is not positive gets the request rejected, and never leaves an order that trades at once.
+     */
+    public Request withStop(long ticks) {
+        return with(OrderField.STOP_PRICE, ticks > 0 ? ticks : -1);
+    }
+
+    /** Makes a stop into the order that its shard enters. */
+    public Request trigger() {
+        number = 0;
+        return with(OrderField.TRIGGERED, 1);
+    }
+
+    /** Call it after the method that sets the terms, which clears the options. The terms that are among the fields stay. */
     public Request with(RequestOptions wanted) {
-        return setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted);
+        long stopPrice = stopPrice();
+        setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted);
+        return stopPrice == 0 ? this : withStop(stopPrice);
     }
 
     /** Exactly these, fields included. */
@@ -151,6 +173,30 @@ public final class Request {
     /** A quick test for the usual request. Options that are merely equal to none take the slower path to the same end. */
     public boolean isPlain() {
         return isSame(options, RequestOptions.NONE);
+    }
+
+    /** In ticks, or zero. */
+    public long stopPrice() {
+        return isPlain() ? 0 : get(OrderField.STOP_PRICE);
+    }
+
+    /** Whether it is a stop, or a replace that gives a stop price. */
+    public boolean isStop() {
+        return stopPrice() != 0;
+    }
+
+    /** Whether it is a stop that enters its book. It was accepted earlier. */
+    public boolean isTriggered() {
+        return !isPlain() && get(OrderField.TRIGGERED) != 0;
+    }
+
+    public OrderType type() {
+        return OrderType.of(market, isStop());
+    }
+
+    /** For an order: whether it can outlast its own request, on the book or as a stop. */
+    public boolean mayStayOpen() {
+        return tif.canRest() || isStop();
     }
 
     /** Whether it can only take orders off the books. */
@@ -188,9 +234,23 @@ public final class Request {
         return firstSentMicros != 0 && !cancels() && get(OrderField.SEQUENCE) != 0;
     }
 
-    /** Whether it is a removal that a shard made up, and so answers nothing that funds sent. */
+    /** Whether a shard made it up, so that it answers nothing that funds sent. */
     public boolean isMadeByShard() {
-        return action == Action.REMOVE && removal == Removal.EXPIRY;
+        return isTriggered() || isRemovalByShard();
+    }
+
+    private boolean isRemovalByShard() {
+        return action == Action.REMOVE
+                && (removal == Removal.EXPIRY
+                        || removal == Removal.PAIR_DELISTED
+                        || removal == Removal.PAIR_RELISTED
+                        || (removal == Removal.DISCONNECT && quantity > 0));
+    }
+
+    /** What a shard makes in place of a timer that cannot fire. Only its quantity tells it from that timer's own removal. */
+    public Request removeStranded(long account, int pair, long order) {
+        remove(account, pair, order, Removal.DISCONNECT).quantity = 1;
+        return this;
     }
 
     /** The id of the order that this request places or acts on. */
@@ -259,7 +319,9 @@ public final class Request {
                         pair,
                         side,
                         tif,
-                        market ? " market" : "",
+                        (market ? " market" : "")
+                                + (isStop() ? " stop=" + stopPrice() : "")
+                                + (isTriggered() ? " triggered" : ""),
                         price,
                         quantity,
                         target,

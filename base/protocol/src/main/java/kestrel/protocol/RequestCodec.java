@@ -200,7 +200,7 @@ public final class RequestCodec {
 
     private void readUnusual(long flags, Decoder in, Request request) {
         int optionFlags = (int) (flags & (MASS_CANCEL - 1));
-        request.with(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
+        request.setOptions(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
         long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT);
@@ -210,7 +210,7 @@ public final class RequestCodec {
         }
         if ((flags & FIELDS) != 0) {
             // What a client sends is judged by funds, which can reject the one request and keep the connection.
-            request.with(request.options.withFields(accepted ? OrderField.readLogged(in) : Fields.readAny(in)));
+            request.setOptions(request.options.withFields(accepted ? OrderField.readLogged(in) : Fields.readAny(in)));
         }
     }
 

@@ -19,6 +19,7 @@ public record RequestOptions(
     static final int FLAG_BITS = 6;
 
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final int SELF_TRADE_MASK = 3;
     private static final int ONCE = 1 << 2;
     private static final int LABEL = 1 << 3;
@@ -28,15 +29,8 @@ public record RequestOptions(
     /** What a door gives most requests. Each is read in nine processes, which are spared an allocation. */
     private static final RequestOptions ONLY_ONCE = NONE.withOnce();
 
-    public RequestOptions {
-        if (!isLabel(label)) {
-            throw new IllegalArgumentException(
-                    "a label has at most " + MAX_LABEL_CHARS + " printable ASCII characters");
-        }
-    }
-
     public RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {
-        this(once, label, validUntil, expiresAt, selfTrade, Fields.NONE);
+        this(once, checked(label), validUntil, expiresAt, selfTrade, Fields.NONE);
     }
 
     public static boolean isLabel(String text) {
@@ -52,7 +46,7 @@ public record RequestOptions(
     }
 
     public RequestOptions withLabel(String text) {
-        return new RequestOptions(once, text, validUntil, expiresAt, selfTrade, fields);
+        return new RequestOptions(once, checked(text), validUntil, expiresAt, selfTrade, fields);
     }
 
     public RequestOptions withValidUntil(long epochMicros) {
@@ -68,7 +62,9 @@ public record RequestOptions(
     }
 
     public RequestOptions withFields(Fields all) {
-        return all.equals(fields) ? this : new RequestOptions(once, label, validUntil, expiresAt, selfTrade, all);
+        return all.isEmpty() && fields.isEmpty()
+                ? this
+                : new RequestOptions(once, label, validUntil, expiresAt, selfTrade, all);
     }
 
     /** Whether an order with these options has an {@link OrderState} in its reports, and its fills kept by funds. */
@@ -88,7 +84,7 @@ public record RequestOptions(
     /** What {@link #flags} leaves unsaid. */
     void write(Encoder out) {
         if (!label.isEmpty()) {
-            out.text(label);
+            out.ascii(label);
         }
         if (validUntil != 0) {
             out.varint(validUntil);
@@ -110,14 +106,44 @@ public record RequestOptions(
                 (flags & LABEL) != 0 ? readLabel(in) : "",
                 (flags & VALID_UNTIL) != 0 ? in.varint() : 0,
                 (flags & EXPIRES_AT) != 0 ? in.varint() : 0,
-                SELF_TRADES[flags & SELF_TRADE_MASK]);
+                SELF_TRADES[flags & SELF_TRADE_MASK],
+                Fields.NONE);
     }
 
+    /** Each process reads every label several times, so its bytes are checked eight at a time. */
     public static String readLabel(Decoder in) {
-        String text = in.text();
-        if (!isLabel(text)) {
+        int length = in.count();
+        if (length == 0) {
+            return "";
+        }
+        byte[] bytes = in.array();
+        int start = in.skip(length);
+        long faults = 0;
+        if (length < Long.BYTES) {
+            for (int i = 0; i < length; i++) {
+                faults |= unprintable(EACH_BYTE * (bytes[start + i] & 0xFF));
+            }
+        } else {
+            for (int i = 0; i < length; i += Long.BYTES) {
+                faults |= unprintable(Bytes.getLong(bytes, start + Math.min(i, length - Long.BYTES)));
+            }
+        }
+        if (faults != 0 || length > MAX_LABEL_CHARS) {
             throw new MalformedException("a label is too long, or is not printable ASCII");
         }
-        return text;
+        return Bytes.getAscii(bytes, start, length);
+    }
+
+    /** Zero if all eight bytes lie from a space to a tilde. */
+    private static long unprintable(long eight) {
+        return (eight | (eight - EACH_BYTE * ' ') | (eight + EACH_BYTE)) & (EACH_BYTE << 7);
+    }
+
+    private static String checked(String label) {
+        if (!isLabel(label)) {
+            throw new IllegalArgumentException(
+                    "a label has at most " + MAX_LABEL_CHARS + " printable ASCII characters");
+        }
+        return label;
     }
 }

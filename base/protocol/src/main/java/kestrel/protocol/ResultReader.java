@@ -18,6 +18,7 @@ public final class ResultReader {
     public final OrderStates states = new OrderStates();
     public final LadderChange ladder = new LadderChange();
     public final PlainResult plain = new PlainResult();
+    public final PlainTrade plainTrade = new PlainTrade();
 
     /** Whose order or request a {@code resting} or {@code done} event is about. */
     public long account;
@@ -28,6 +29,8 @@ public final class ResultReader {
     /** Lots open, for {@code resting}. */
     public long quantity;
 
+    public long publicId;
+
     /** On the {@code done} of a {@code fok}: the resting orders that it looked at, if they were many. */
     public int visitedInVain;
 
@@ -36,6 +39,9 @@ public final class ResultReader {
     public @Nullable Detail detail;
     /** What a {@code PROMPT} answers, unless that is a {@link Prompt}. */
     public @Nullable ValueLimit valueLimit;
+
+    /** Set if a {@code PROMPT} stands for this. */
+    public @Nullable CascadeMark cascade;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private Decoder in = new Decoder();
@@ -101,6 +107,11 @@ public final class ResultReader {
         return taken;
     }
 
+    /** The same for a trade of {@link #request} and its maker's {@code done}, which fills only {@link #plainTrade}. */
+    public boolean nextPlainTrade() {
+        return plainTrade.read(in);
+    }
+
     /**
      * Returns {@code REQUEST}, {@code TRADE}, {@code RESTING}, {@code DONE}, {@code LADDER}, {@code PHASE} or {@code PROMPT}. A trade of an uncross
      * sets {@link #request} to its later order, as if that had just been placed.
@@ -128,7 +139,7 @@ public final class ResultReader {
                 pairSeq = in.varint();
             }
             case TRADE -> trade.read(in);
-            case RESTING -> readResting();
+            case RESTING -> readResting(firstByte);
             case DONE -> readDone(firstByte);
             case LADDER -> unrequested = ladder.read(in).trip() != null;
             default -> {
@@ -138,9 +149,19 @@ public final class ResultReader {
         return kind;
     }
 
+    /** Whether the order of the current {@code resting} or {@code done} is a stop that has not entered its book. */
+    public boolean waits() {
+        return states.requester != null && states.requester.waits();
+    }
+
     /** Whether the current {@code done} ends an order, and not a cancel or replace. */
     public boolean endsOrder() {
         return subject != Subject.REQUEST || request.action == Action.NEW;
+    }
+
+    /** Whether the current {@code done} is for another account than the request's. */
+    public boolean endsOthersOrder() {
+        return subject == Subject.MAKER || account != request.account;
     }
 
     /** Whether the current {@code done} is that of a level which has filled. Levels end in every other way in a {@link #ladder}. */
@@ -168,8 +189,9 @@ public final class ResultReader {
         continued = false;
         unrequested = true;
         switch (kind) {
-            case PROMPT, VALUE_LIMIT -> {
-                valueLimit = kind == LaneRecord.PROMPT ? null : ValueLimit.read(in);
+            case PROMPT, VALUE_LIMIT, CASCADE -> {
+                valueLimit = kind == LaneRecord.VALUE_LIMIT ? ValueLimit.read(in) : null;
+                cascade = kind == LaneRecord.CASCADE ? CascadeMark.read(in) : null;
                 return LaneRecord.PROMPT;
             }
             case PHASE -> phase = PhaseChange.read(in);
@@ -185,12 +207,13 @@ public final class ResultReader {
         return kind;
     }
 
-    private void readResting() {
+    private void readResting(int firstByte) {
         account = request.account;
         clientOrderId = request.order();
         side = request.side;
         quantity = in.varint();
         released = in.varint();
+        publicId = (firstByte & ResultWriter.KEPT_PLACE) != 0 ? in.signed() : PublicIds.ofOrder(pairSeq);
     }
 
     private void readDone(int firstByte) {
@@ -203,7 +226,16 @@ public final class ResultReader {
             case REQUEST -> request.clientOrderId;
             case TARGET -> request.target;
             case MAKER -> trade.makerOrder;
-            case OWN_MAKER -> in.varint();
+            case OWN_MAKER -> readOwnMaker();
         };
+    }
+
+    private long readOwnMaker() {
+        long id = in.varint();
+        if (id != ResultWriter.ACCOUNT_FOLLOWS) {
+            return id;
+        }
+        account = in.varint();
+        return in.varint();
     }
 }

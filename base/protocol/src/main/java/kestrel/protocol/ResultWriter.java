@@ -17,6 +17,7 @@ package kestrel.protocol;
 public final class ResultWriter {
     static final int SELL = 1 << 5;
     static final int SUBJECT_SHIFT = 6;
+    static final int KEPT_PLACE = 1 << 6;
 
     static final int CONTINUED = OrderState.OF_REQUESTER | 2 << 5;
     static final int CUT_SHORT = OrderState.OF_REQUESTER | 3 << 5;
@@ -25,6 +26,9 @@ public final class ResultWriter {
 
     static final int LATE = OrderState.OF_REQUESTER | 6 << 5;
     static final int DETAIL = OrderState.OF_REQUESTER | 7 << 5;
+    /** In place of an order's id: its account and then its id follow. */
+    static final long ACCOUNT_FOLLOWS = 0;
+
     private static final int NOWHERE = -1;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -39,6 +43,8 @@ public final class ResultWriter {
     // Where in the entry the last request lies.
     private int requestStart;
     private int requestEnd;
+
+    private int tradeStart;
 
     public ResultWriter wrap(Encoder entry) {
         out = entry;
@@ -121,6 +127,10 @@ public final class ResultWriter {
         limit.write(LaneRecord.VALUE_LIMIT.start(out));
     }
 
+    public void cascade(CascadeMark mark) {
+        mark.write(LaneRecord.CASCADE.start(out));
+    }
+
     public void answerPrompt() {
         LaneRecord.PROMPT.start(out);
     }
@@ -147,12 +157,30 @@ public final class ResultWriter {
     }
 
     public void trade(Trade trade) {
+        tradeStart = out.size();
         trade.write(out.u8(LaneRecord.TRADE.firstByte()));
     }
 
-    /** The request's order is on the book at the request's price, with {@code quantity} lots open. */
+    /** Follows {@link #trade} at once. */
+    void copyLastTrade(Encoder to) {
+        to.raw(out.array(), tradeStart, out.size() - tradeStart);
+    }
+
+    /** The request's order is on the book at the request's price, with {@code quantity} lots open. After a state with a stop price, it waits instead. */
     public void resting(long quantity, long released) {
         out.u8(LaneRecord.RESTING.firstByte()).varint(quantity).varint(released);
+    }
+
+    /** The same, after a replace that has kept the order's place. Releases before 0.6.0 give no id. */
+    public void stillResting(long quantity, long released, long publicId) {
+        if (publicId == 0) {
+            resting(quantity, released);
+        } else {
+            out.u8(LaneRecord.RESTING.firstByte() | KEPT_PLACE)
+                    .varint(quantity)
+                    .varint(released)
+                    .signed(publicId);
+        }
     }
 
     public void done(Subject subject, Side side, Outcome outcome, long released) {
@@ -163,5 +191,11 @@ public final class ResultWriter {
     public void ownMakerDone(long clientOrderId, Side side, long released) {
         done(Subject.OWN_MAKER, side, Outcome.SELF_TRADE, released);
         out.varint(clientOrderId);
+    }
+
+    /** The same, for an order of another account of the request's firm. */
+    public void firmMakerDone(long account, long clientOrderId, Side side, long released) {
+        ownMakerDone(ACCOUNT_FOLLOWS, side, released);
+        out.varint(account).varint(clientOrderId);
     }
 }

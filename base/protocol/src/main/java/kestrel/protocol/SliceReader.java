@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.operate.Operated;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ public final class SliceReader {
     private @Nullable Operated operated;
     private @Nullable Prompt prompt;
     private @Nullable ValueLimit valueLimit;
+    private List<Long> stranded = List.of();
+    private boolean late;
     private long salt;
     private Rulebook rules = Rulebook.V0_2;
 
@@ -28,6 +31,9 @@ public final class SliceReader {
         in = slice;
         codec.reset();
         transfers.reset();
+        int first = peek(in, 0);
+        late = first == SliceWriter.LATE_BYTE;
+        in.skip(late ? 1 : first == SliceWriter.FOR_ORDER_LOG_BYTE ? in.remaining() : 0);
         rules = Rulebook.V0_2;
         if (in.hasRemaining() && (in.array()[in.offset()] & 0xFF) == SliceWriter.RULES_BYTE) {
             in.skip(1);
@@ -70,6 +76,11 @@ public final class SliceReader {
         return rules;
     }
 
+    /** See {@link SliceWriter#late}. */
+    public boolean isLate() {
+        return late;
+    }
+
     public boolean hasNext() {
         return in.hasRemaining();
     }
@@ -101,6 +112,7 @@ public final class SliceReader {
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case OPERATION -> operated = Operated.read(in);
             case RESUME -> {}
+            case STRANDED -> stranded = in.list(Decoder::varint);
             case PROMPT -> prompt = Prompt.read(in);
             case VALUE_LIMIT -> {
                 salt = in.varint();
@@ -126,6 +138,10 @@ public final class SliceReader {
 
     public ValueLimit valueLimit() {
         return Objects.requireNonNull(valueLimit);
+    }
+
+    public List<Long> stranded() {
+        return stranded;
     }
 
     public Prompt prompt() {

@@ -1,5 +1,6 @@
 package kestrel.protocol;
 
+import java.util.List;
 import kestrel.protocol.operate.Operated;
 
 /** Writes one lane's slice of each funds batch. It starts afresh whenever its output is empty. */
@@ -7,6 +8,9 @@ public final class SliceWriter {
     static final int RULES_BYTE = LaneRecord.OPERATION.firstByte() | 7 << 5;
     static final int FORK_BYTE = LaneRecord.RESUME.firstByte() | 7 << 5;
     static final int HANDOVER_BYTE = LaneRecord.RESUME.firstByte() | 6 << 5;
+
+    static final int FOR_ORDER_LOG_BYTE = LaneRecord.RESUME.firstByte() | 4 << 5;
+    static final int LATE_BYTE = LaneRecord.RESUME.firstByte() | 5 << 5;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private final TransferCodec transfers = new TransferCodec();
@@ -33,6 +37,20 @@ public final class SliceWriter {
      */
     public void handOver(int merged) {
         output().u8(HANDOVER_BYTE).u8(merged);
+    }
+
+    /** Comes ahead of the copy of a slice that was ordered long after it was accepted. */
+    public void late() {
+        output().u8(LATE_BYTE);
+    }
+
+    /** Returns the slice, begun as one that holds the order log's own records. A {@link SliceReader} finds it empty. */
+    public static Encoder forOrderLog(Encoder slice) {
+        return slice.isEmpty() ? slice.u8(FOR_ORDER_LOG_BYTE) : slice;
+    }
+
+    public void stranded(List<Long> accounts) {
+        LaneRecord.STRANDED.start(output()).list(accounts, (account, to) -> to.varint(account));
     }
 
     public void request(Request request) {

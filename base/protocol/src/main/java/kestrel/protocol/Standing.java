@@ -9,32 +9,44 @@ import java.util.stream.Stream;
  * @param histories those that restores began, oldest first
  * @param halted whether the whole venue is stopped, and withdrawals with it
  * @param suspended the pairs that opening the venue will change
+ * @param hasFeeClasses whether any has been made, so that a fill can have a rebate
  */
-public record Standing(List<History> histories, boolean halted, List<Suspended> suspended) {
+public record Standing(List<History> histories, boolean halted, List<Suspended> suspended, boolean hasFeeClasses) {
+    private static final int HALTED = 1;
+    private static final int HAS_FEE_CLASSES = 2;
+
     /** Of a venue that is open and was never restored. */
-    public static final Standing PLAIN = new Standing(List.of(), false, List.of());
+    public static final Standing PLAIN = new Standing(List.of(), false, List.of(), false);
 
     /** A pair that is halted only because the venue is, with the state that it goes back to. */
     public record Suspended(int pair, PairState state) {}
 
     public Standing with(History next) {
-        return new Standing(Stream.concat(histories.stream(), Stream.of(next)).toList(), halted, suspended);
+        return new Standing(
+                Stream.concat(histories.stream(), Stream.of(next)).toList(), halted, suspended, hasFeeClasses);
     }
 
     public Standing withHalt(boolean value, List<Suspended> pairs) {
-        return new Standing(histories, value, List.copyOf(pairs));
+        return new Standing(histories, value, List.copyOf(pairs), hasFeeClasses);
+    }
+
+    public Standing withFeeClasses() {
+        return new Standing(histories, halted, suspended, true);
     }
 
     public void write(Encoder out) {
         out.list(histories, History::write)
-                .flag(halted)
+                .u8((halted ? HALTED : 0) | (hasFeeClasses ? HAS_FEE_CLASSES : 0))
                 .list(suspended, (one, to) -> to.varint(one.pair).code(one.state));
     }
 
     public static Standing read(Decoder in) {
+        List<History> histories = in.list(History::read);
+        int flags = in.u8();
         return new Standing(
-                in.list(History::read),
-                in.flag(),
-                in.list(one -> new Suspended(one.count(), one.openCode(PairState.values()))));
+                histories,
+                (flags & HALTED) != 0,
+                in.list(one -> new Suspended(one.count(), one.openCode(PairState.values()))),
+                (flags & HAS_FEE_CLASSES) != 0);
     }
 }

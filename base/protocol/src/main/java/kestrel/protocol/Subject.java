@@ -8,6 +8,6 @@ public enum Subject {
     TARGET,
     /** The maker of the trade just before. */
     MAKER,
-    /** A resting order of the request's own account, which self-trade prevention ends. The event names it. */
+    /** A resting order of the request's own account or firm, which self-trade prevention ends. The event names it. */
     OWN_MAKER
 }

@@ -12,7 +12,9 @@ public final class TermsCheck {
     /** For an order or a replace. */
     public static @Nullable Reason faultInTerms(Request request, Pair pair) {
         boolean market = request.market && request.action == Action.NEW;
-        if (market ? request.price != 0 : request.price <= 0) {
+        // A replace of a stop market order has no price.
+        long lowestPrice = request.action == Action.REPLACE && request.isStop() ? 0 : 1;
+        if ((market ? request.price != 0 : request.price < lowestPrice) || request.stopPrice() < 0) {
             return Reason.BAD_PRICE;
         }
         if (request.quantity <= 0) {
@@ -24,7 +26,7 @@ public final class TermsCheck {
                 : market && request.tif != TimeInForce.IOC) {
             return Reason.BAD_TIF;
         }
-        if (hasBadMaxSpend(request)) {
+        if (hasBadMaxSpend(request) || lacksMaxSpend(request)) {
             return Reason.BAD_AMOUNT;
         }
         return fits(pair, request.price, request.quantity) ? null : Reason.OVERFLOW;
@@ -77,14 +79,19 @@ public final class TermsCheck {
                         || request.side != Side.BUY);
     }
 
-    /** Only an order that can rest has an expiry time, and a replace changes neither that nor the self-trade choice. FIX engines repeat the time, so funds compares a FIX replace's. */
+    /** A stop's money is locked as it is placed, and it must not take all that the account has for as long as it waits. */
+    public static boolean lacksMaxSpend(Request request) {
+        return request.market && request.side == Side.BUY && request.maxSpend == 0 && request.isStop();
+    }
+
+    /** Only an order that can stay open has an expiry time, and a replace changes neither that nor the self-trade choice. FIX engines repeat the time, so funds compares a FIX replace's. */
     public static @Nullable Reason faultInOptions(Request request) {
         RequestOptions options = request.options;
         if (request.action == Action.CANCEL) {
             return null;
         }
         boolean mayHaveExpiry = request.action == Action.NEW
-                ? request.tif.canRest()
+                ? request.mayStayOpen()
                 : request.action == Action.REPLACE && request.get(OrderField.SEQUENCE) != 0;
         if (options.validUntil() < 0 || options.expiresAt() < 0 || (options.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;

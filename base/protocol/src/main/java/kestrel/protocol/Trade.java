@@ -8,6 +8,7 @@ public final class Trade {
     private static final int IN_UNCROSS = 1 << (TradeTotals.FLAG_BITS + 1);
     private static final int MAKER_IS_LEVEL = IN_UNCROSS << 1;
     private static final int TAKER_IS_LEVEL = IN_UNCROSS << 2;
+    private static final int HAS_RATES = IN_UNCROSS << 3;
 
     public long tradeSeq;
     public long makerAccount;
@@ -28,6 +29,14 @@ public final class Trade {
     public long makerFee;
 
     public long takerFee;
+
+    /** The part of the taker's fee that goes to the maker. */
+    public long rebate;
+
+    /** The {@link FeeRates} with which each order was accepted. */
+    public long makerRates;
+
+    public long takerRates;
     /** Units that a better price saved a limit buyer. */
     public long takerReleased;
 
@@ -51,8 +60,23 @@ public final class Trade {
         return inUncross ? makerLimit : price;
     }
 
+    /** Sets the fees and the rebate from the rates, given the units that each side receives. */
+    public void charge(Pair pair, long makerGets, long takerGets) {
+        int makerRate = FeeRates.maker(makerRates, pair);
+        makerFee = FeeRates.fee(makerGets, makerRate);
+        takerFee = FeeRates.fee(
+                takerGets, inUncross ? FeeRates.maker(takerRates, pair) : FeeRates.taker(takerRates, pair));
+        rebate = inUncross ? 0 : FeeRates.rebate(takerGets, takerFee, makerRate);
+    }
+
+    /** Whether a trade with this byte of flags can be a {@link PlainTrade}. */
+    static boolean isAmidSweep(byte flags) {
+        return flags >> 1 == (TradeTotals.KNOWN | TradeTotals.TAKER_HAD_FILLS);
+    }
+
     public void write(Encoder out) {
         int totalsFlags = totals.flags(quantity);
+        boolean hasRates = (makerRates | takerRates) != FeeRates.OF_PAIR;
         out.varint(tradeSeq)
                 .varint(makerAccount)
                 .varint(makerOrder)
@@ -61,11 +85,15 @@ public final class Trade {
                         | (makerPostOnly ? 1 : 0)
                         | (inUncross ? IN_UNCROSS : 0)
                         | (makerIsLevel ? MAKER_IS_LEVEL : 0)
-                        | (takerIsLevel ? TAKER_IS_LEVEL : 0));
+                        | (takerIsLevel ? TAKER_IS_LEVEL : 0)
+                        | (hasRates ? HAS_RATES : 0));
         out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
         totals.write(totalsFlags, out);
         if (inUncross) {
             out.varint(makerLimit).varint(makerReleased).varint(uncrossMicros);
+        }
+        if (hasRates) {
+            out.varint(makerRates).varint(takerRates).varint(rebate);
         }
     }
 
@@ -81,7 +109,7 @@ public final class Trade {
         makerFee = in.varint();
         takerFee = in.varint();
         takerReleased = in.varint();
-        totals.read((flags & ~(IN_UNCROSS | MAKER_IS_LEVEL | TAKER_IS_LEVEL)) >> 1, price, quantity, in);
+        totals.read((flags & ~(IN_UNCROSS | MAKER_IS_LEVEL | TAKER_IS_LEVEL | HAS_RATES)) >> 1, price, quantity, in);
         makerIsLevel = (flags & MAKER_IS_LEVEL) != 0;
         takerIsLevel = (flags & TAKER_IS_LEVEL) != 0;
         inUncross = (flags & IN_UNCROSS) != 0;
@@ -90,5 +118,9 @@ public final class Trade {
             makerReleased = in.varint();
             uncrossMicros = in.varint();
         }
+        boolean hasRates = (flags & HAS_RATES) != 0;
+        makerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
+        takerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
+        rebate = hasRates ? in.varint() : 0;
     }
 }

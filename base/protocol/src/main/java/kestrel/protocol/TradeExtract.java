@@ -20,6 +20,33 @@ public final class TradeExtract {
     }
 
     public void add(Request taker, long pairSeq, Trade trade) {
+        if (trade.inUncross) {
+            start();
+            writer.cross(taker, pairSeq, trade);
+            // Whatever request trades next has yet to be named.
+            lastPairSeq = 0;
+        } else {
+            name(taker, pairSeq);
+            writer.trade(trade);
+        }
+    }
+
+    /** The same for the trade that has just been written, which is not of an uncross. */
+    public void addLastOf(ResultWriter results, Request taker, long pairSeq) {
+        name(taker, pairSeq);
+        results.copyLastTrade(bytes);
+    }
+
+    private void name(Request taker, long pairSeq) {
+        if (start() || taker.pair != lastPair || pairSeq != lastPairSeq) {
+            writer.request(taker, pairSeq);
+            lastPair = taker.pair;
+            lastPairSeq = pairSeq;
+        }
+    }
+
+    /** Returns whether this is the entry's first trade. */
+    private boolean start() {
         boolean first = bytes.isEmpty();
         if (first) {
             writer.wrap(bytes);
@@ -27,18 +54,7 @@ public final class TradeExtract {
                 writer.late();
             }
         }
-        if (trade.inUncross) {
-            writer.cross(taker, pairSeq, trade);
-            // Whatever request trades next has yet to be named.
-            lastPairSeq = 0;
-            return;
-        }
-        if (first || taker.pair != lastPair || pairSeq != lastPairSeq) {
-            writer.request(taker, pairSeq);
-            lastPair = taker.pair;
-            lastPairSeq = pairSeq;
-        }
-        writer.trade(trade);
+        return first;
     }
 
     /** Starts afresh with the trades of a stored entry. */

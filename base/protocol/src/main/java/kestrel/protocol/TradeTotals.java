@@ -8,9 +8,9 @@ public final class TradeTotals {
     /** How many bits {@link #flags} uses. */
     public static final int FLAG_BITS = 3;
 
-    private static final int KNOWN = 1;
+    static final int KNOWN = 1;
     private static final int MAKER_HAD_FILLS = 2;
-    private static final int TAKER_HAD_FILLS = 4;
+    static final int TAKER_HAD_FILLS = 4;
 
     /** In lots. All four are zero in the trades of releases before 0.6.0. */
     public long makerFilled;

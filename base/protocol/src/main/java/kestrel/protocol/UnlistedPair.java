@@ -25,6 +25,11 @@ public final class UnlistedPair {
         request.price = 0;
         request.quantity = 0;
         request.maxSpend = 0;
+        if (request.isStop()) {
+            // No other field counts in its fingerprint, and a block that a client has filled could not take the longer
+            // number.
+            request.setOptions(request.options.withFields(Fields.NONE)).withStop(0);
+        }
         return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }
 }

@@ -20,7 +20,8 @@ public record Venue(
         List<Long> frozen,
         Rulebook rulebook,
         Sites sites,
-        boolean owesFence) {
+        boolean owesFence,
+        AccountTerms terms) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
@@ -29,7 +30,9 @@ public record Venue(
         /** Absent for {@link Rulebook#BASE}, and so from the venues of earlier releases. */
         RULEBOOK,
         SITES,
-        OWES_FENCE;
+        OWES_FENCE,
+        /** Says that {@link AccountTerms}, which may be too long for a field, end the venue. */
+        HAS_TERMS;
 
         @Override
         public int tag() {
@@ -39,15 +42,15 @@ public record Venue(
 
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false);
+        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false, AccountTerms.EMPTY);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, terms);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -63,27 +66,31 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, terms);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, terms);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence);
+        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, terms);
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms);
     }
 
     public Venue owingFence(boolean next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, terms);
+    }
+
+    public Venue withTerms(AccountTerms next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next);
     }
 
     public @Nullable Key key(String id) {
@@ -93,7 +100,8 @@ public record Venue(
     public void write(Encoder out) {
         Fields extra = Fields.NONE
                 .with(Extra.RULEBOOK, rulebook == Rulebook.BASE ? 0 : rulebook.version())
-                .with(Extra.OWES_FENCE, owesFence ? 1 : 0);
+                .with(Extra.OWES_FENCE, owesFence ? 1 : 0)
+                .with(Extra.HAS_TERMS, terms.equals(AccountTerms.EMPTY) ? 0 : 1);
         if (!sites.equals(Sites.FIRST)) {
             extra = extra.with(Extra.SITES, sites.write(new Encoder()).toArray());
         }
@@ -105,6 +113,9 @@ public record Venue(
         out.list(keys, Key::write);
         placement.write(out);
         out.list(frozen, (account, to) -> to.varint(account));
+        if (!terms.equals(AccountTerms.EMPTY)) {
+            terms.write(out);
+        }
     }
 
     public static Venue read(Decoder in) {
@@ -127,6 +138,7 @@ public record Venue(
                 in.list(Decoder::varint),
                 rulebook,
                 sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)),
-                extra.number(Extra.OWES_FENCE) != 0);
+                extra.number(Extra.OWES_FENCE) != 0,
+                extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in));
     }
 }

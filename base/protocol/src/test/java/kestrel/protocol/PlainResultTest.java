@@ -107,7 +107,7 @@ class PlainResultTest {
     private static void events(ResultWriter writer, Request request, Random random, int bits) {
         switch (random.nextInt(25)) {
             case 0 -> writer.trade(new Trade());
-            case 1 -> writer.ownMakerDone(number(random, bits), Side.SELL, 5);
+            case 1 -> writer.ownMakerDone(number(random, bits) | 1, Side.SELL, 5);
             case 2 -> writer.orderState(new OrderState("label", 1, 2, 3, 4));
             case 3 -> writer.visitedInVain(300);
             default -> {}

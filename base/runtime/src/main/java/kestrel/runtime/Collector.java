@@ -5,13 +5,13 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /** Asks for a full collection. The processes' options turn {@link System#gc} off, since libraries call it too. */
-final class Collector {
+public final class Collector {
     /** Only every fourth time does the serial collector also clear the start of the heap, where a process's first state lies. */
     private static final int PASSES = 4;
 
     private Collector() {}
 
-    static void collectAll() {
+    public static void collectAll() {
         for (int pass = 0; pass < PASSES; pass++) {
             collectOnce();
         }

@@ -38,7 +38,10 @@ public final class EventLoop implements Platform, AutoCloseable {
     private static final long MAX_BLOCK_NANOS = 1_000_000_000;
     private static final long SELECTOR_PRECISION_NANOS = 1_000_000;
     private static final long SHORT_PARK_NANOS = 50_000;
-    private static final long LINGER_NANOS = 400_000;
+
+    /** Longer than a slow sync, after which a loop that had gone to sleep would make its batch later still. */
+    private static final long LINGER_NANOS = 5_000_000;
+
     /** With fewer, the kernel and the workers need all that the loop leaves. */
     private static final int LEAST_CORES_FOR_PARTNER = 6;
     /** For a process that shares its host with no other of its cluster. */
@@ -74,6 +77,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final ManualIoEventLoop netty;
     private final SocketNetwork network;
+    private final MemoryPipes pipes = new MemoryPipes(this);
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<Worker> urgentWorkers = new ArrayList<>();
     private final List<PartnerThread> partners = new ArrayList<>();
@@ -132,16 +136,20 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     /** Runs the task on the loop's thread, before a step. Safe from any thread. Does nothing once closed. */
     public void post(Runnable task) {
-        try {
-            netty.execute(() -> {
-                try {
-                    if (isDelivering()) {
-                        task.run();
-                    }
-                } catch (RuntimeException | Error e) {
-                    fail(e);
+        execute(() -> {
+            try {
+                if (isDelivering()) {
+                    task.run();
                 }
-            });
+            } catch (RuntimeException | Error e) {
+                fail(e);
+            }
+        });
+    }
+
+    private void execute(Runnable task) {
+        try {
+            netty.execute(task);
         } catch (RejectedExecutionException e) {
             if (!closed) {
                 throw e;
@@ -293,6 +301,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         processEnds.close();
         partners.forEach(PartnerThread::close);
         workers.forEach(ThreadWorker::close);
+        pipes.close();
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!netty.isTerminated()) {
             netty.runNow();
@@ -335,6 +344,10 @@ public final class EventLoop implements Platform, AutoCloseable {
         return urgentWorkers;
     }
 
+    MemoryPipes pipes() {
+        return pipes;
+    }
+
     SocketNetwork sockets() {
         return network;
     }
@@ -360,7 +373,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     void wake() {
-        post(() -> {});
+        execute(() -> {});
     }
 
     private void turnUntilStopped(Agent agent) {
@@ -384,7 +397,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         long nowNanos = nanos();
         for (int i = 0; i < MAX_REPEATED_POLLS && nowNanos - beforeNanos > SUSPICIOUS_POLL_NANOS; i++) {
             beforeNanos = nowNanos;
-            netty.runNow();
+            readNow(nowNanos);
             nowNanos = nanos();
         }
         return nowNanos;
@@ -395,27 +408,39 @@ public final class EventLoop implements Platform, AutoCloseable {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
+        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = !readNow(sinceNanos + spentNanos))) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
         if (idle && spentNanos < waitNanos) {
-            netty.run(waitNanos - spentNanos);
+            block(waitNanos - spentNanos);
         }
     }
 
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
-            netty.runNow();
+            readNow(nanos());
         } else if (ownsCore) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
-            netty.run(waitNanos);
+            block(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
-            netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
-        } else if (netty.runNow() == 0) {
+            block(waitNanos - SELECTOR_PRECISION_NANOS);
+        } else if (!readNow(nanos())) {
             LockSupport.parkNanos(Math.min(waitNanos, SHORT_PARK_NANOS));
-            netty.runNow();
+            readNow(nanos());
         }
+    }
+
+    /** Returns whether anything had come. */
+    private boolean readNow(long nowNanos) {
+        int events = netty.runNow();
+        return pipes.read(nowNanos) || events > 0;
+    }
+
+    private void block(long waitNanos) {
+        var _ = pipes.tryToWait() ? netty.run(waitNanos) : netty.runNow();
+        pipes.stopWaiting();
+        pipes.read(nanos());
     }
 }

@@ -1,25 +1,31 @@
 package kestrel.runtime;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 
 /**
  * Has Linux back the heap with memory just ahead of its use. The first touch of a huge page takes milliseconds on a
- * virtual machine, and would otherwise fall to the thread that matches or decides. The serial collector fills its heap
- * from the lowest address, so what is used next is known.
+ * virtual machine, and would otherwise fall to the thread that matches or decides. The serial collector has its young
+ * generation first and its old one behind that, and fills each from the lowest address, so what is used next is known.
  */
 final class HeapWarmer {
     private static final long PIECE_BYTES = 2 << 20;
 
-    /** The young generation, which lies first whether it is used or not, and a margin. */
+    /** A small young generation, which lies first whether it is used or not, and a margin. */
     private static final long AHEAD_BYTES = 36 << 20;
+
+    /** What the buffers of forty shards' streams grow by in the first wave of a crash. */
+    private static final long OLD_AHEAD_BYTES = 24 << 20;
 
     private final Linux linux;
     private final Runtime runtime = Runtime.getRuntime();
     private final long start;
     private long warmed;
+    private long warmedOld;
 
     HeapWarmer(Linux linux) throws IOException {
         this.linux = linux;
@@ -44,6 +50,28 @@ final class HeapWarmer {
         long wanted = reach(0);
         while (warmed < wanted && linux.populate(start + warmed, PIECE_BYTES)) {
             warmed += PIECE_BYTES;
+        }
+        if (start != 0) {
+            stepOld();
+        }
+    }
+
+    /** Large arrays go straight there, long before a large young generation has been used up. */
+    private void stepOld() {
+        long youngBytes = 0;
+        long oldUsed = 0;
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            switch (pool.getName()) {
+                case "Eden Space" -> youngBytes += pool.getUsage().getCommitted();
+                case "Survivor Space" -> youngBytes += 2 * pool.getUsage().getCommitted();
+                case "Tenured Gen" -> oldUsed = pool.getUsage().getUsed();
+                default -> {}
+            }
+        }
+        long wanted = Math.min(youngBytes + oldUsed + OLD_AHEAD_BYTES, runtime.totalMemory() - PIECE_BYTES);
+        warmedOld = Math.max(warmedOld, Math.max(youngBytes & -PIECE_BYTES, warmed));
+        while (youngBytes > AHEAD_BYTES && warmedOld < wanted && linux.populate(start + warmedOld, PIECE_BYTES)) {
+            warmedOld += PIECE_BYTES;
         }
     }
 

@@ -15,21 +15,22 @@ public final class HostTuner {
     private static final long SLICE_NANOS = 300_000;
 
     private final Queue<Tenant> newcomers = new ConcurrentLinkedQueue<>();
-    private final boolean warmsHeap;
+    private final @Nullable Runnable tables;
     private final boolean keepsCores;
 
-    private HostTuner(boolean warmsHeap, boolean keepsCores) {
-        this.warmsHeap = warmsHeap;
+    private HostTuner(@Nullable Runnable tables, boolean keepsCores) {
+        this.tables = tables;
         this.keepsCores = keepsCores;
     }
 
     /**
-     * At most once in a process. Warming the heap is for the serial collector only.
+     * At most once in a process.
      *
      * @param delay for which the process has better uses for the cores
+     * @param tables warms the memory of the tables, in a process that has the serial collector. Its heap is then warmed too
      */
-    public static HostTuner start(Duration delay, boolean warmsHeap, boolean keepsCores) {
-        HostTuner tuner = new HostTuner(warmsHeap, keepsCores);
+    public static HostTuner start(Duration delay, @Nullable Runnable tables, boolean keepsCores) {
+        HostTuner tuner = new HostTuner(tables, keepsCores);
         Thread.ofPlatform().name("host-tuner").daemon().start(() -> tuner.run(delay));
         return tuner;
     }
@@ -66,7 +67,7 @@ public final class HostTuner {
         LockSupport.parkNanos(delay.toNanos());
         try {
             Linux linux = new Linux();
-            HeapWarmer heap = warmsHeap ? new HeapWarmer(linux) : null;
+            HeapWarmer heap = tables != null ? new HeapWarmer(linux) : null;
             Chores chores = new Chores();
             CoreKeeper cores = keepsCores ? coreKeeper(linux) : null;
             while (true) {
@@ -77,8 +78,9 @@ public final class HostTuner {
                     }
                 }
                 chores.step(linux);
-                if (heap != null) {
+                if (heap != null && tables != null) {
                     heap.step();
+                    tables.run();
                 }
                 if (cores != null) {
                     cores.step(System.nanoTime());

@@ -19,6 +19,9 @@ final class PartnerThread implements Partner, Poller {
     private final EventLoop loop;
     private final Thread thread;
     private final OneToOneConcurrentArrayQueue<Runnable> queue = new OneToOneConcurrentArrayQueue<>(MAX_QUEUED);
+    /** Of the tasks in the queue, by their tickets. */
+    private final boolean[] isAwaited = new boolean[MAX_QUEUED];
+
     private final AtomicLong ended = new AtomicLong();
     /** Spent on tasks that clients wait for, on either thread. */
     private final AtomicLong awaitedNanos = new AtomicLong();
@@ -42,14 +45,14 @@ final class PartnerThread implements Partner, Poller {
     public long run(Task kind, Runnable task) {
         loop.requireOwnThread();
         boolean brief = kind == Task.TRIVIAL || (kind == Task.SMALL && !ownsCore);
-        Runnable timed = kind == Task.BACKGROUND ? task : () -> runTimed(task);
         if (brief && hasEnded(started)) {
-            timed.run();
+            runAndCount(task, true);
             ended.setRelease(++started);
             return started;
         }
         awaitEnd(started - MAX_QUEUED + 1);
-        queue.add(timed);
+        isAwaited[(int) (started % MAX_QUEUED)] = kind != Task.BACKGROUND;
+        queue.add(task);
         // Either this thread then sees that the other sleeps, or the other sees the task.
         VarHandle.fullFence();
         if (asleep) {
@@ -88,10 +91,12 @@ final class PartnerThread implements Partner, Poller {
         LockSupport.unpark(thread);
     }
 
-    private void runTimed(Runnable task) {
+    private void runAndCount(Runnable task, boolean awaited) {
         long sinceNanos = System.nanoTime();
         task.run();
-        awaitedNanos.setRelease(awaitedNanos.getPlain() + System.nanoTime() - sinceNanos);
+        if (awaited) {
+            awaitedNanos.setRelease(awaitedNanos.getPlain() + System.nanoTime() - sinceNanos);
+        }
     }
 
     private void awaitEnd(long ticket) {
@@ -112,7 +117,7 @@ final class PartnerThread implements Partner, Poller {
                 if (task == null) {
                     awaitTask();
                 } else {
-                    task.run();
+                    runAndCount(task, isAwaited[(int) (ended.get() % MAX_QUEUED)]);
                     ended.incrementAndGet();
                     loop.wake();
                 }

@@ -11,6 +11,9 @@ record Tenancy(double idleCores, double claimedShare) {
     private static final double IDLE_CORES_TO_CLAIM = 3;
     private static final double IDLE_CORES_TO_KEEP = 1;
 
+    /** With these to spare, a loop that has little work for each batch may poll too. Waking it would take longer than that work. */
+    private static final double AMPLE_IDLE_CORES = 8;
+
     /** Loops that requests wait for may have this many of the cores even on a full host. */
     private static final double FIRM_SHARE = 0.5;
 
@@ -18,7 +21,9 @@ record Tenancy(double idleCores, double claimedShare) {
     private static final double FULL_USE = 0.75;
 
     boolean allowsClaim(Tenant.Kind kind, double busyShare) {
-        return busyShare > kind.busyShare
+        double leastShare =
+                idleCores > AMPLE_IDLE_CORES ? Math.min(kind.busyShare, 3 * kind.quietShare) : kind.busyShare;
+        return busyShare > leastShare
                 && (idleCores > IDLE_CORES_TO_CLAIM || (kind.isFirm() && claimedShare < FIRM_SHARE));
     }
 

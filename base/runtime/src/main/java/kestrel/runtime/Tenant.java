@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** A thread that clients wait for, which may therefore have a core of its own. Only the tuner's thread uses it. */
 final class Tenant {
     enum Kind {
-        LOOP(0.3, 0.1),
+        LOOP(0.3, 0.04),
         /** One of many alike, which must share the cores evenly when all are busy. */
-        YIELDING_LOOP(0.3, 0.1),
+        YIELDING_LOOP(0.3, 0.04),
         /** One of dozens, which by polling would crowd out the rest unless it needs most of a core anyway. */
         CROWDED_LOOP(0.8, 0.4),
         /** A loop's partner. It is as busy as the work that clients wait for, whichever thread does that. */

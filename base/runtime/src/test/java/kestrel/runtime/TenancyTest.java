@@ -34,4 +34,10 @@ class TenancyTest {
         assertThat(roomy.allowsClaim(Kind.CROWDED_LOOP, 0.4)).isFalse();
         assertThat(roomy.allowsClaim(Kind.LOOP, 0.05)).isFalse();
     }
+
+    @Test
+    void aLoopWithLittleWorkPollsOnlyWhereManyCoresAreIdle() {
+        assertThat(new Tenancy(10, 0.3).allowsClaim(Kind.LOOP, 0.15)).isTrue();
+        assertThat(new Tenancy(5, 0.3).allowsClaim(Kind.LOOP, 0.15)).isFalse();
+    }
 }

@@ -1,15 +1,21 @@
 package kestrel.state;
 
 import static kestrel.state.RecordTable.NONE;
+import static org.agrona.UnsafeApi.compareAndSetLong;
+import static org.agrona.UnsafeApi.copyMemory;
+import static org.agrona.UnsafeApi.getAndSetInt;
+import static org.agrona.UnsafeApi.getInt;
+import static org.agrona.UnsafeApi.getLong;
+import static org.agrona.UnsafeApi.getLongVolatile;
+import static org.agrona.UnsafeApi.putInt;
+import static org.agrona.UnsafeApi.putLong;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The buckets of a {@link RecordTable}. Each names up to five records by slot, with ten bits of each one's hash as a
  * <em>tag</em>, so a search seldom reads any record but the one that it wants. Further records form a chain.
+ * A bucket lies within one cache line, and the static methods take its address.
  *
  * <pre>
  * word 0       five tags from the low bit, zero where the entry is free; then 14 bits that filter the chain
@@ -17,7 +23,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 final class Buckets {
-    static final int WORDS = 4;
+    static final int BYTES = 32;
     /** The entry that is the head of the chain. */
     static final int CHAIN = 5;
 
@@ -27,46 +33,43 @@ final class Buckets {
     private static final long ALL_TAGS = (1L << FILTER_SHIFT) - 1;
     private static final long LOW_BITS = ALL_TAGS / TAG_MASK;
     private static final long HIGH_BITS = LOW_BITS << (TAG_BITS - 1);
-    private static final long SLOT_MASK = 0xFFFF_FFFFL;
-    private static final VarHandle SHARED = MethodHandles.arrayElementVarHandle(long[].class);
 
     private static final int CHUNK_SHIFT = 13;
     private static final int CHUNK_BUCKETS = 1 << CHUNK_SHIFT;
-    private static final int CHUNKS_SHARED = 8;
 
-    /** No snapshot holds them. The first chunk starts small, and doubles until it is whole. */
-    private long[][] chunks = {{}};
+    private final Chunks source;
+
+    /** No snapshot holds them. The first chunk starts small, and grows eightfold until it is whole. */
+    long[] chunks = {Chunks.ZEROS};
 
     private int capacity;
 
-    long bytes() {
-        return (long) capacity * WORDS * Long.BYTES;
+    Buckets(Chunks source) {
+        this.source = source;
     }
 
     /** Makes room for this many buckets. */
     void allocate(int count) {
         if (count > capacity && capacity < CHUNK_BUCKETS) {
-            capacity = Math.min(CHUNK_BUCKETS, Integer.highestOneBit(count - 1) * 2);
-            chunks[0] = Arrays.copyOf(chunks[0], capacity * WORDS);
+            int grown = Math.min(CHUNK_BUCKETS, Math.max(Integer.highestOneBit(count - 1) * 2, capacity * 8));
+            long first = source.take(grown * BYTES, true);
+            copyMemory(chunks[0], first, (long) capacity * BYTES);
+            chunks[0] = first;
+            capacity = grown;
         }
-        if (count > capacity) {
-            int needed = Math.ceilDiv(count, CHUNK_BUCKETS);
-            chunks = needed > chunks.length ? Arrays.copyOf(chunks, needed * 2) : chunks;
-            IntStream fresh = IntStream.range(capacity >>> CHUNK_SHIFT, needed);
-            // After a load there are many, and touching new memory is slow.
-            (count - capacity > CHUNKS_SHARED * CHUNK_BUCKETS ? fresh.parallel() : fresh)
-                    .forEach(chunk -> chunks[chunk] = new long[CHUNK_BUCKETS * WORDS]);
-            capacity = needed * CHUNK_BUCKETS;
+        for (; count > capacity; capacity += CHUNK_BUCKETS) {
+            int chunk = capacity >>> CHUNK_SHIFT;
+            chunks = chunk < chunks.length ? chunks : Arrays.copyOf(chunks, chunk * 2);
+            chunks[chunk] = source.take(CHUNK_BUCKETS * BYTES, false);
         }
     }
 
-    /** The words that hold the bucket, from {@link #offset} on. */
-    long[] read(int bucket) {
-        return chunks[bucket >>> CHUNK_SHIFT];
+    long address(int bucket) {
+        return address(chunks, bucket);
     }
 
-    static int offset(int bucket) {
-        return (bucket & (CHUNK_BUCKETS - 1)) * WORDS;
+    static long address(long[] chunks, int bucket) {
+        return chunks[bucket >>> CHUNK_SHIFT] + (long) (bucket & (CHUNK_BUCKETS - 1)) * BYTES;
     }
 
     /** Of a bucket's first word: the entries that have the hash's tag, as bits for {@link #firstEntry}. A few of the later ones may not. */
@@ -84,94 +87,71 @@ final class Buckets {
         return (tags & filterBit(hash)) != 0;
     }
 
-    int slot(int bucket, int entry) {
-        return slot(read(bucket), offset(bucket), entry);
+    static boolean mayHold(long bucket, long hash) {
+        long tags = getLong(bucket);
+        return (matches(tags, hash) | (tags & filterBit(hash))) != 0;
     }
 
-    static int slot(long[] words, int bucketAt, int entry) {
-        return (int) (words[bucketAt + 1 + (entry >> 1)] >>> shift(entry));
+    static int slot(long bucket, int entry) {
+        return getInt(placeOf(bucket, entry));
     }
 
-    /**
-     * Takes the first free entry, or else the head of the chain. Returns the entry in the high half, and the slot that it
-     * held in the low.
-     */
-    long put(int bucket, long hash, int slot) {
-        long[] words = read(bucket);
-        int at = offset(bucket);
-        int entry = firstEntry(zeroTags(words[at]));
-        words[at] |= mark(entry, hash);
-        return (long) entry << Integer.SIZE | swap(words, at, entry, slot);
+    /** The record that a search would read first, or often NONE. */
+    static int likelySlot(long bucket, long hash) {
+        return slot(bucket, firstEntry(matches(getLong(bucket), hash)));
     }
 
-    /** With {@link #fillClaimed}, does what {@link #put} does, while other threads do the same. */
-    int claim(int bucket, long hash) {
-        long[] words = read(bucket);
-        int at = offset(bucket);
+    /** Takes the first free entry, or else the head of the chain, for {@link #fill}. */
+    static int take(long bucket, long hash) {
+        long tags = getLong(bucket);
+        int entry = firstEntry(zeroTags(tags));
+        putLong(bucket, tags | mark(entry, hash));
+        return entry;
+    }
+
+    /** Returns the slot that the entry held. */
+    static int fill(long bucket, int entry, int slot) {
+        int held = slot(bucket, entry);
+        putInt(placeOf(bucket, entry), slot);
+        return held;
+    }
+
+    // These two do the same while other threads do.
+
+    static int claim(long bucket, long hash) {
         while (true) {
-            long tags = (long) SHARED.getVolatile(words, at);
+            long tags = getLongVolatile(null, bucket);
             int entry = firstEntry(zeroTags(tags));
-            if (SHARED.compareAndSet(words, at, tags, tags | mark(entry, hash))) {
+            if (compareAndSetLong(null, bucket, tags, tags | mark(entry, hash))) {
                 return entry;
             }
         }
     }
 
-    /** Returns the slot that the entry held. */
-    int fillClaimed(int bucket, int entry, int slot) {
-        long[] words = read(bucket);
-        int at = offset(bucket) + 1 + (entry >> 1);
-        while (true) {
-            long old = (long) SHARED.getVolatile(words, at);
-            if (SHARED.compareAndSet(words, at, old, withSlot(old, entry, slot))) {
-                return (int) (old >>> shift(entry));
-            }
-        }
+    static int fillClaimed(long bucket, int entry, int slot) {
+        return getAndSetInt(null, placeOf(bucket, entry), slot);
     }
 
     /** Frees an entry, or gives the chain its next record as its head. */
-    void drop(int bucket, int entry, int next) {
-        long[] words = read(bucket);
-        int at = offset(bucket);
+    static void drop(long bucket, int entry, int next) {
         if (next == NONE) {
-            words[at] &= entry == CHAIN ? ALL_TAGS : ~(TAG_MASK << (entry * TAG_BITS));
+            putLong(bucket, getLong(bucket) & (entry == CHAIN ? ALL_TAGS : ~(TAG_MASK << (entry * TAG_BITS))));
         }
-        swap(words, at, entry, next);
+        putInt(placeOf(bucket, entry), next);
     }
 
-    void clear(int bucket) {
-        Arrays.fill(read(bucket), offset(bucket), offset(bucket) + WORDS, 0);
-    }
-
-    /** Loads both ends of some buckets, each named by the low half of a long, into the cache. The result means nothing. */
-    long touch(long[] wanted, int count) {
-        long[][] known = chunks;
-        long loaded = 0;
-        for (int i = 0; i < count; i++) {
-            int bucket = (int) wanted[i];
-            long[] words = known[bucket >>> CHUNK_SHIFT];
-            loaded += words[offset(bucket)] + words[offset(bucket) + WORDS - 1];
+    static void clear(long bucket) {
+        for (int at = 0; at < BYTES; at += Long.BYTES) {
+            putLong(bucket + at, 0);
         }
-        return loaded;
     }
 
-    private static int swap(long[] words, int bucketAt, int entry, int slot) {
-        int at = bucketAt + 1 + (entry >> 1);
-        long old = words[at];
-        words[at] = withSlot(old, entry, slot);
-        return (int) (old >>> shift(entry));
-    }
-
-    private static long withSlot(long word, int entry, int slot) {
-        return (word & ~(SLOT_MASK << shift(entry))) | (long) slot << shift(entry);
+    private static long placeOf(long bucket, int entry) {
+        return bucket + Long.BYTES + (long) entry * Integer.BYTES;
     }
 
     private static long mark(int entry, long hash) {
         return entry == CHAIN ? filterBit(hash) : tag(hash) << (entry * TAG_BITS);
-    }
-
-    private static int shift(int entry) {
-        return (entry & 1) * Integer.SIZE;
     }
 
     private static long zeroTags(long tags) {

@@ -32,6 +32,11 @@ public interface DerivedMachine extends StateMachine {
         return null;
     }
 
+    /** What the last entry cost a shard, in orders looked at. Some work, such as a failing {@code fok}, writes next to nothing. */
+    default long lastCost() {
+        return 0;
+    }
+
     default BookUse orderPlaces() {
         return BookUse.NONE;
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 final class FrozenArray {
     final Rows array;
 
-    private final long[][] chunks;
+    private final long[] chunks;
     private final UndoLog undo;
     /** For each chunk, the place of its newest entry in the undo log. */
     private final AtomicIntegerArray newest;
@@ -22,7 +22,7 @@ final class FrozenArray {
     private final int rowShift;
     private volatile int sweptChunks;
 
-    FrozenArray(Rows array, long[][] chunks, int rowShift, long[] saved, UndoLog undo) {
+    FrozenArray(Rows array, long[] chunks, int rowShift, long[] saved, UndoLog undo) {
         this.array = array;
         this.chunks = chunks;
         this.rowShift = rowShift;
@@ -39,11 +39,11 @@ final class FrozenArray {
         return sweptChunks == chunks.length;
     }
 
-    /** For the machine's thread, before it changes a row. Returns false if the row's chunk no longer needs that. */
-    boolean save(int row) {
+    /** For the machine's thread, before it changes a row. */
+    void save(int row) {
         int chunk = row >>> rowShift;
-        if (chunk >= chunks.length || chunk < sweptChunks || !Rows.isWritten(chunks[chunk])) {
-            return false;
+        if (chunk >= chunks.length || chunk < sweptChunks || chunks[chunk] == Chunks.ZEROS) {
+            return;
         }
         int previous = newest.getPlain(chunk);
         if (previous == UndoLog.END) {
@@ -51,17 +51,17 @@ final class FrozenArray {
         }
         if ((saved[row / Long.SIZE] & 1L << row) == 0) {
             saved[row / Long.SIZE] |= 1L << row;
-            newest.setRelease(chunk, undo.add(chunks[chunk], array.start(row), array.width, previous));
+            newest.setRelease(
+                    chunk, undo.add(chunks[chunk], (int) array.start(row) / Long.BYTES, array.width, previous));
             VarHandle.storeStoreFence();
         }
-        return true;
     }
 
     /** For the sweeping thread, once for each chunk, in order. Returns false if the chunk had never been written. */
     boolean copy(int chunk, long[] into) {
-        boolean written = Rows.isWritten(chunks[chunk]);
+        boolean written = chunks[chunk] != Chunks.ZEROS;
         if (written) {
-            System.arraycopy(chunks[chunk], 0, into, 0, chunks[chunk].length);
+            Chunks.copyOut(chunks[chunk], into, array.width << rowShift);
             VarHandle.acquireFence();
             undo.undo(newest.getAcquire(chunk), into, array.width);
         }

@@ -27,11 +27,9 @@ public interface LeaderContext {
         reply(origin, message);
     }
 
-    /** Has the open batch sealed soon even if it is empty, for a leader that holds something back until the seal. */
+    /** Has the open batch sealed soon even if it is empty, for a leader that holds something back until the seal, or
+     * needs the lanes' watermarks to pass it. */
     void requestSeal();
-
-    /** As {@link #requestSeal}, and has every shard's watermark reach the batch's stamp, as a barrier needs. */
-    void requestWatermark();
 
     /** Says that a client waits for feedback, which should then not yield to a burst. */
     default void awaitFeedback() {}
@@ -59,6 +57,13 @@ public interface LeaderContext {
     default long laneStamp(long batchStamp) {
         return batchStamp;
     }
+
+    /**
+     * Tells any order log that a timer runs or, with no timeout, that it has ended. A new leader names all that run.
+     *
+     * @param owner the account's partition
+     */
+    default void guard(int owner, int timer, long account, long timeoutMillis) {}
 
     /** The place in each shard's log up to which the leader has been given results. */
     ReportCursor resultsCursor();
@@ -96,11 +101,6 @@ public interface LeaderContext {
 
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
-
-    /** Whether another partition is away. {@link #requestWatermark} then leads to {@link Leadership#onToldResults}. */
-    default boolean isMatchingStalled() {
-        return false;
-    }
 
     /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
     @Nullable

@@ -1,6 +1,5 @@
 package kestrel.state;
 
-import java.util.BitSet;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
 
@@ -29,11 +28,11 @@ public interface Leadership {
     /** Every entry of the shard's log with a stamp up to {@code watermark} has been given, in this term or before. */
     void onShardProgress(int shard, long watermark);
 
-    /** Of these shards, every result has been given that existed anywhere when the batch with this stamp was sealed. Of the others that is not known. */
-    void onToldResults(long stamp, BitSet shards);
-
     /** {@link LeaderContext#laneStamp} may know more than it did. */
     default void onOrdered() {}
+
+    /** The partition has been away so long that the shards have ended the orders under its timers of up to this timeout. */
+    default void onAbsence(long millis) {}
 
     /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
     void configure(Venue venue);

@@ -4,40 +4,39 @@ package kestrel.state;
 public final class LongArray extends Rows {
     public static final int PAGE_WORDS = 64;
 
-    LongArray(int id, int width) {
-        super(id, width, ALL_BITS);
+    LongArray(int id, int width, Chunks source) {
+        super(id, width, width, ALL_BITS, source);
     }
 
-    /** The chunk that holds the row, from {@link #offset} on. It is only for reading, and only until the next write. */
-    public long[] read(int row) {
-        return readAny(row);
+    /** A handle for {@link #field}, until the next write. */
+    public long read(int row) {
+        return addressToRead(row) + readRights;
     }
 
-    public int offset(int row) {
-        return start(row);
+    /** A handle for {@link #setField} too, until the machine returns to its caller. */
+    public long edit(int row) {
+        return addressToEdit(row) + editRights;
+    }
+
+    public static long field(long handle, int field) {
+        return Handles.field(handle, field);
+    }
+
+    public static void setField(long handle, int field, long value) {
+        Handles.setField(handle, field, value);
     }
 
     public long get(int row, int field) {
-        long[] words = head;
-        long at = flatIndex(row, field);
-        return at < words.length ? words[(int) at] : readAny(row)[start(row) + field];
+        return word(addressToRead(row) + offset(field));
     }
 
     public void set(int row, int field, long value) {
-        long[] words = writableHead;
-        long at = flatIndex(row, field);
-        if (at < words.length) {
-            words[(int) at] = value;
-        } else {
-            edit(row)[start(row) + field] = value;
-        }
+        setWord(addressToEdit(row) + offset(field), value);
     }
 
     /** Adds with an overflow check, and returns the sum. */
     public long add(int row, int field, long delta) {
-        long[] words = writableHead;
-        long at = flatIndex(row, field);
-        return at < words.length ? add(words, (int) at, delta) : add(edit(row), start(row) + field, delta);
+        return addToWord(addressToEdit(row) + offset(field), delta);
     }
 
     // These three are for rows of one field.
@@ -54,7 +53,21 @@ public final class LongArray extends Rows {
         return add(row, 0, delta);
     }
 
-    private long flatIndex(int row, int field) {
-        return Integer.toUnsignedLong(row) * width + field;
+    /** Loads these rows into the processor's cache, and overwrites their numbers. The result means nothing. */
+    public long fetch(long[] rows, int count) {
+        for (int i = 0; i < count; i++) {
+            rows[i] = readAny((int) rows[i]);
+        }
+        return Lookahead.touch(rows, count, 0);
+    }
+
+    private long addressToRead(int row) {
+        return isWithin(row, chunkRows()) ? head + row * rowBytes : readAny(row);
+    }
+
+    private long addressToEdit(int row) {
+        return isWithin(row, writableRows)
+                ? head + row * rowBytes
+                : prepareToWrite(row, head == Chunks.ZEROS ? 0 : chunkRows());
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Memory {
 
     private final List<Rows> ownArrays = new ArrayList<>();
     private final List<RecordTable> ownTables = new ArrayList<>();
+    private final Chunks chunks;
     private final int firstId;
     private final UndoLog undo = new UndoLog();
     private Rulebook alwaysSaved = Rulebook.BASE;
@@ -51,6 +53,7 @@ public final class Memory {
         this.arrays = arrays;
         this.parts = parts;
         firstId = parts.size() * IDS_PER_RULEBOOK;
+        chunks = parts.isEmpty() ? new Chunks() : parts.getFirst().chunks;
         if (parts.isEmpty()) {
             parts.add(this);
         }
@@ -70,13 +73,13 @@ public final class Memory {
 
     /** An array whose rows have this many fields. */
     public LongArray newArray(int fields) {
-        return keep(new LongArray(firstId + ownArrays.size(), fields));
+        return keep(new LongArray(firstId + ownArrays.size(), fields, chunks));
     }
 
     public RecordTable newTable(int fields) {
         int id = firstId + ownArrays.size();
-        LongArray freeSlots = new LongArray(id + 1, 1);
-        RecordTable table = keep(new RecordTable(id, fields, freeSlots));
+        LongArray freeSlots = new LongArray(id + 1, 1, chunks);
+        RecordTable table = keep(new RecordTable(id, fields, freeSlots, chunks));
         keep(freeSlots);
         ownTables.add(table);
         return table;
@@ -91,11 +94,7 @@ public final class Memory {
     }
 
     public long bytes() {
-        long total = 0;
-        for (Rows array : arrays) {
-            total += array.bytes();
-        }
-        return total + tables().mapToLong(RecordTable::indexBytes).sum();
+        return chunks.bytes();
     }
 
     /**
@@ -224,7 +223,7 @@ public final class Memory {
     public final class Loader {
         private int lastArray = -1;
         private int lastChunk;
-        private long[] chunkWords = {};
+        private long chunkAddress;
 
         public void loadPage(int array, int page, long[] words, int offset) {
             if (page < 0) {
@@ -234,9 +233,14 @@ public final class Memory {
             if (array != lastArray || page / chunkPages != lastChunk) {
                 lastArray = array;
                 lastChunk = page / chunkPages;
-                chunkWords = array(array).chunkToLoad(lastChunk);
+                chunkAddress = array(array).chunkToLoad(lastChunk);
             }
-            System.arraycopy(words, offset, chunkWords, page % chunkPages * LongArray.PAGE_WORDS, LongArray.PAGE_WORDS);
+            long start = (long) (page % chunkPages) * LongArray.PAGE_WORDS * Long.BYTES;
+            try {
+                Chunks.copyIn(words, offset, chunkAddress + start, LongArray.PAGE_WORDS);
+            } finally {
+                Reference.reachabilityFence(this);
+            }
         }
     }
 }

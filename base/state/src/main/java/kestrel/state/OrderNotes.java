@@ -61,10 +61,8 @@ public final class OrderNotes {
         for (int i = 0; i < label.length(); i++) {
             text[i] = (byte) label.charAt(i);
         }
-        long[] words = notes.edit(note);
-        int first = notes.offset(note);
         for (int field = LABEL; field < FIELDS; field++) {
-            words[first + field] = Bytes.getLong(text, (field - LABEL) * Long.BYTES);
+            notes.set(note, field, Bytes.getLong(text, (field - LABEL) * Long.BYTES));
         }
     }
 

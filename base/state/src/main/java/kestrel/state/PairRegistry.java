@@ -8,11 +8,12 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Pair;
 import org.jspecify.annotations.Nullable;
 
-/** The pairs that a derived service has been told about, and how far each one's two sequences have come. */
+/** The pairs that a derived service has been told about, and how far each one's two sequences have come. A pair's listings share those. */
 public final class PairRegistry {
     private final LongArray pairSeqs;
     private final LongArray tradeSeqs;
     private @Nullable Pair[] terms = new Pair[0];
+    private int[] idsSinceOrigin = {};
 
     public PairRegistry(Memory memory) {
         pairSeqs = memory.newArray();
@@ -23,6 +24,7 @@ public final class PairRegistry {
     public void list(Pair pair) {
         if (pair.id() >= terms.length) {
             terms = Arrays.copyOf(terms, Math.max(pair.id() + 1, terms.length * 2));
+            idsSinceOrigin = Arrays.copyOf(idsSinceOrigin, terms.length);
         }
         Pair old = terms[pair.id()];
         Invariant.check(
@@ -33,6 +35,7 @@ public final class PairRegistry {
                                 && old.tickLotUnits() == pair.tickLotUnits()),
                 "a listed pair keeps its assets and its grid");
         terms[pair.id()] = pair;
+        idsSinceOrigin[pair.id()] = pair.id() - pair.origin();
     }
 
     public Pair get(int id) {
@@ -56,15 +59,15 @@ public final class PairRegistry {
     }
 
     public long nextPairSeq(int id) {
-        return pairSeqs.add(id, 1);
+        return pairSeqs.add(originOf(id), 1);
     }
 
     public long nextTradeSeq(int id) {
-        return tradeSeqs.add(id, 1);
+        return tradeSeqs.add(originOf(id), 1);
     }
 
     public long lastPairSeq(int id) {
-        return pairSeqs.get(id);
+        return pairSeqs.get(originOf(id));
     }
 
     /** For a service that no longer counts requests, after it has loaded an older snapshot. */
@@ -77,7 +80,7 @@ public final class PairRegistry {
     }
 
     public long lastTradeSeq(int id) {
-        return tradeSeqs.get(id);
+        return tradeSeqs.get(originOf(id));
     }
 
     public void save(Encoder out) {
@@ -86,5 +89,9 @@ public final class PairRegistry {
 
     public void load(Decoder in) {
         in.list(Pair::read).forEach(this::list);
+    }
+
+    private int originOf(int id) {
+        return id < idsSinceOrigin.length ? id - idsSinceOrigin[id] : id;
     }
 }

@@ -16,6 +16,9 @@ public final class PartFills {
 
     private final RecordTable rows;
 
+    /** A sweep fills one order again and again. Only ever a guess, and so no part of the state. */
+    private int lastFilled;
+
     public PartFills(Memory memory) {
         rows = memory.addedIn(Rulebook.V0_6).newTable(FIELDS);
     }
@@ -27,7 +30,9 @@ public final class PartFills {
 
     /** Returns the order's value with this fill. */
     public long addFill(long account, long clientOrderId, long filledBefore, long price, long lots) {
-        int row = rows.findOrInsert(account, clientOrderId);
+        int row = rows.find(account, clientOrderId, lastFilled);
+        row = row != NONE ? row : rows.insert(account, clientOrderId);
+        lastFilled = row;
         long value = OrderState.valueAfter(filledBefore, rows.get(row, VALUE), price, lots);
         rows.set(row, VALUE, value);
         return value;

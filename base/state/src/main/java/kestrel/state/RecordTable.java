@@ -1,5 +1,8 @@
 package kestrel.state;
 
+import static org.agrona.UnsafeApi.getLong;
+import static org.agrona.UnsafeApi.putLong;
+
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -20,9 +23,9 @@ public final class RecordTable extends Rows {
     // A record is its link, two key words, then the fields. From the high bit, a link is: in use (1 bit), bucket (28),
     // entry in that bucket (3), and the next slot if that entry is the chain (32).
     private static final int LINK = 0;
-    private static final int KEY_A = 1;
-    private static final int KEY_B = 2;
-    private static final int FIELDS = 3;
+    private static final int KEY_A = LINK + Long.BYTES;
+    private static final int KEY_B = KEY_A + Long.BYTES;
+    private static final int FIELDS = KEY_B + Long.BYTES;
     private static final long IN_USE = Long.MIN_VALUE;
     private static final int ENTRY_SHIFT = 32;
     private static final int BUCKET_SHIFT = 35;
@@ -36,11 +39,11 @@ public final class RecordTable extends Rows {
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
-    private final Buckets buckets = new Buckets();
+    private final Buckets buckets;
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
     private final LongArray freeSlots;
 
-    private final int[] splitSlots = new int[SPLITS_FETCHED * (Buckets.CHAIN + 1)];
+    private final long[] splitRows = new long[SPLITS_FETCHED * (Buckets.CHAIN + 1)];
 
     private int size;
     private int slotLimit = 1;
@@ -51,8 +54,9 @@ public final class RecordTable extends Rows {
     /** Keeps the compiler from dropping the loads. */
     long fetched;
 
-    RecordTable(int id, int fields, LongArray freeSlots) {
-        super(id, FIELDS + fields, IN_USE);
+    RecordTable(int id, int fields, LongArray freeSlots, Chunks source) {
+        super(id, FIELDS / Long.BYTES + fields, fields, IN_USE, source);
+        buckets = new Buckets(source);
         this.freeSlots = freeSlots;
         cover(slotLimit);
         buckets.allocate(bucketCount);
@@ -60,7 +64,7 @@ public final class RecordTable extends Rows {
 
     /** The most memory that one record takes, with its share of the buckets and of the stack of free slots. */
     public static int bytesPerRecord(int fields) {
-        return (FIELDS + fields + Buckets.WORDS / RECORDS_PER_BUCKET + 1) * Long.BYTES;
+        return FIELDS + Buckets.BYTES / RECORDS_PER_BUCKET + (fields + 1) * Long.BYTES;
     }
 
     public int size() {
@@ -74,7 +78,7 @@ public final class RecordTable extends Rows {
 
     /** Takes any slot. The other methods need one below {@link #slotLimit}, which reads as zero if it is not in use. */
     public boolean inUse(int slot) {
-        return readAny(slot)[start(slot) + LINK] < 0;
+        return word(readAny(slot) + LINK) < 0;
     }
 
     public int find(long keyA, long keyB) {
@@ -126,21 +130,18 @@ public final class RecordTable extends Rows {
         size++;
         int slot = size < slotLimit ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
         long link = enter(slot, home);
-        long[] words = edit(slot);
-        int at = start(slot);
-        words[at + LINK] = link;
-        words[at + KEY_A] = keyA;
-        words[at + KEY_B] = keyB;
+        long row = addressToEdit(slot);
+        putLong(row + LINK, link);
+        putLong(row + KEY_A, keyA);
+        setWord(row + KEY_B, keyB);
         return slot;
     }
 
     private int search(long keyA, long keyB, long home) {
-        int bucket = (int) home;
-        long[] words = buckets.read(bucket);
-        int at = Buckets.offset(bucket);
-        long tags = words[at];
+        long bucket = bucketOf(home);
+        long tags = word(bucket);
         for (long matches = Buckets.matches(tags, home); matches != 0; matches &= matches - 1) {
-            int slot = Buckets.slot(words, at, Buckets.firstEntry(matches));
+            int slot = Buckets.slot(bucket, Buckets.firstEntry(matches));
             if (hasKey(slot, keyA, keyB)) {
                 return slot;
             }
@@ -149,51 +150,72 @@ public final class RecordTable extends Rows {
     }
 
     public void remove(int slot) {
-        long[] words = edit(slot);
-        int at = start(slot);
-        long link = words[at + LINK];
+        long row = addressToEdit(slot);
+        long link = getLong(row + LINK);
         Invariant.check(link < 0, "a removed record was in use");
-        int bucket = bucketIn(link);
+        long bucket = bucketIn(link);
         int entry = (int) (link >>> ENTRY_SHIFT) & 7;
-        if (entry == Buckets.CHAIN && buckets.slot(bucket, entry) != slot) {
+        if (entry == Buckets.CHAIN && Buckets.slot(bucket, entry) != slot) {
             unchain(bucket, slot);
         } else {
-            buckets.drop(bucket, entry, (int) link);
+            Buckets.drop(bucket, entry, (int) link);
         }
-        clear(words, at);
+        // Three words at a time, the last of which may overlap.
+        for (long at = row + rowBytes - FIELDS; at > row; at -= FIELDS) {
+            clearThree(at);
+        }
+        clearThree(row);
         freeSlots.set(slotLimit - 1 - size, slot);
         size--;
     }
 
     public long keyA(int slot) {
-        return word(slot, KEY_A);
+        return word(readCovered(slot) + KEY_A);
     }
 
     public long keyB(int slot) {
-        return word(slot, KEY_B);
+        return word(readCovered(slot) + KEY_B);
     }
 
     public long get(int slot, int field) {
-        return word(slot, FIELDS + field);
+        return word(readCovered(slot) + FIELDS + offset(field));
     }
 
     public void set(int slot, int field, long value) {
-        edit(slot)[offset(slot) + field] = value;
+        setWord(addressToEdit(slot) + FIELDS + offset(field), value);
     }
 
     /** Adds with an overflow check, and returns the sum. */
     public long add(int slot, int field, long delta) {
-        return add(edit(slot), offset(slot) + field, delta);
+        return addToWord(addressToEdit(slot) + FIELDS + offset(field), delta);
     }
 
-    /** For reading several fields, which start at {@link #offset}. See {@link LongArray#read}. */
-    public long[] read(int slot) {
-        return readCovered(slot);
+    /** A handle for {@link #field}. */
+    public long read(int slot) {
+        return readCovered(slot) + readRights;
     }
 
-    /** Where the fields start, in what {@link #read} or {@link #edit} gave. */
-    public int offset(int slot) {
-        return start(slot) + FIELDS;
+    /** A handle for {@link #setField} too, until the machine returns to its caller. */
+    public long edit(int slot) {
+        return addressToEdit(slot) + editRights;
+    }
+
+    public static long field(long handle, int field) {
+        return Handles.field(handle, field);
+    }
+
+    public static void setField(long handle, int field, long value) {
+        Handles.setField(handle, field, value);
+    }
+
+    private long addressToEdit(int slot) {
+        return isWithin(slot, writableRows) ? readCovered(slot) : prepareToEdit(slot);
+    }
+
+    /** Slots are given out in order, so every chunk below the last slot's is there. */
+    private long prepareToEdit(int slot) {
+        Invariant.check(isWithin(slot, slotLimit), "a slot is one that its table has given out");
+        return prepareToWrite(slot, (slot | (chunkRows() - 1)) + 1);
     }
 
     long hash(long keyA, long keyB) {
@@ -203,24 +225,35 @@ public final class RecordTable extends Rows {
     /** A key's <em>home</em>: the high half of its hash, and below that its bucket. It holds until the next insert. */
     long homeOf(long keyA, long keyB) {
         long hash = hash(keyA, keyB);
+        return (hash & ~NEXT_MASK) | bucketFor(hash);
+    }
+
+    /** While this stays the same, each key keeps its bucket. */
+    int bucketCount() {
+        return bucketCount;
+    }
+
+    void findBuckets(long[] hashes, int count, long[] addresses) {
+        long[] chunks = buckets.chunks;
+        for (int i = 0; i < count; i++) {
+            addresses[i] = Buckets.address(chunks, bucketFor(hashes[i]));
+        }
+    }
+
+    private int bucketFor(long hash) {
         int bucket = (int) hash & (highBit * 2 - 1);
         // Without a branch, which could not be predicted: a bucket that does not exist yet is still in its lower twin.
-        return (hash & ~NEXT_MASK) | (bucket - (highBit & (bucketCount - 1 - bucket) >> 31));
+        return bucket - (highBit & (bucketCount - 1 - bucket) >> 31);
     }
 
-    int bucketHolding(int slot) {
-        return bucketIn(word(slot, LINK));
+    // These two give a bucket's address.
+
+    long bucketOf(long home) {
+        return buckets.address((int) home);
     }
 
-    /** The record that a search would read first, or often NONE. Reads only the bucket. */
-    int likelySlot(long home) {
-        long[] words = buckets.read((int) home);
-        int at = Buckets.offset((int) home);
-        return Buckets.slot(words, at, Buckets.firstEntry(Buckets.matches(words[at], home)));
-    }
-
-    long touchBuckets(long[] homes, int count) {
-        return buckets.touch(homes, count);
+    long bucketHolding(long row) {
+        return bucketIn(word(row + LINK));
     }
 
     void salt(long salt) {
@@ -246,13 +279,9 @@ public final class RecordTable extends Rows {
         saltB = in.i64();
     }
 
-    long indexBytes() {
-        return buckets.bytes();
-    }
-
     /** What the records and the index take, as far as the counters tell. */
     long expectedBytes() {
-        return ((long) slotLimit * width + (long) bucketCount * Buckets.WORDS) * Long.BYTES;
+        return slotLimit * rowBytes + (long) bucketCount * Buckets.BYTES;
     }
 
     /** Makes an empty index for the loaded records, and returns in how many shares they are to be entered. */
@@ -262,6 +291,10 @@ public final class RecordTable extends Rows {
         }
         highBit = Integer.highestOneBit(bucketCount);
         cover(slotLimit);
+        // A snapshot leaves out chunks whose slots are all free.
+        for (int slot = 1; slot < slotLimit; slot = (slot | (chunkRows() - 1)) + 1) {
+            prepareToEdit(slot);
+        }
         buckets.allocate(bucketCount);
         return Math.ceilDiv(slotLimit, SHARE_SLOTS);
     }
@@ -279,56 +312,60 @@ public final class RecordTable extends Rows {
         int limit = first + Math.min(SHARE_SLOTS, slotLimit - first);
         int[] slots = new int[Lookahead.GROUP];
         long[] homes = new long[Lookahead.GROUP];
+        long[] wanted = new long[Lookahead.GROUP];
         int indexed = 0;
         int group = Math.min(Lookahead.GROUP, chunkRows());
         for (int slot = first; slot < limit; slot += group) {
-            indexed += indexGroup(Math.max(slot, 1), Math.min(group, limit - slot) + slot, slots, homes);
+            indexed += indexGroup(Math.max(slot, 1), Math.min(group, limit - slot) + slot, slots, homes, wanted);
         }
         return indexed;
     }
 
     /** The buckets are fetched first, so that their cache misses overlap. */
-    private int indexGroup(int first, int limit, int[] slots, long[] homes) {
+    private int indexGroup(int first, int limit, int[] slots, long[] homes, long[] wanted) {
         int count = 0;
         // A group lies within one chunk. Calls are few, since this code mostly runs before it has been optimised.
-        long[] words = readCovered(limit - 1);
-        int firstAt = start(first);
-        for (int slot = first, at = firstAt; slot < limit; slot++, at += width) {
-            if (words[at + LINK] < 0) {
+        long firstRow = readCovered(first);
+        for (int slot = first; slot < limit; slot++) {
+            long row = firstRow + (slot - first) * rowBytes;
+            if (getLong(row + LINK) < 0) {
                 slots[count] = slot;
-                homes[count++] = homeOf(words[at + KEY_A], words[at + KEY_B]);
+                homes[count] = homeOf(getLong(row + KEY_A), getLong(row + KEY_B));
+                wanted[count] = bucketOf(homes[count]);
+                count++;
             }
         }
-        long loaded = touchBuckets(homes, count);
+        long loaded = Lookahead.touch(wanted, count, 0);
         // Stored seldom, since the threads would fight over the field.
         if (loaded == ODD_A) {
             fetched = loaded;
         }
         for (int i = 0; i < count; i++) {
-            int bucket = (int) homes[i];
-            int entry = buckets.claim(bucket, homes[i]);
-            words[firstAt + (slots[i] - first) * width + LINK] =
-                    link(bucket, entry, buckets.fillClaimed(bucket, entry, slots[i]));
+            int entry = Buckets.claim(wanted[i], homes[i]);
+            putLong(
+                    firstRow + (slots[i] - first) * rowBytes + LINK,
+                    link((int) homes[i], entry, Buckets.fillClaimed(wanted[i], entry, slots[i])));
         }
         return count;
     }
 
     private void index(int slot) {
-        edit(slot)[start(slot) + LINK] = enter(slot, homeOf(keyA(slot), keyB(slot)));
+        putLong(addressToEdit(slot) + LINK, enter(slot, homeOf(keyA(slot), keyB(slot))));
     }
 
-    private long word(int slot, int index) {
-        return readCovered(slot)[start(slot) + index];
+    private static void clearThree(long address) {
+        putLong(address, 0);
+        putLong(address + Long.BYTES, 0);
+        putLong(address + 2 * Long.BYTES, 0);
     }
 
     private boolean hasKey(int slot, long keyA, long keyB) {
-        long[] words = readCovered(slot);
-        int at = start(slot);
-        return words[at + KEY_A] == keyA && words[at + KEY_B] == keyB && words[at + LINK] < 0;
+        long row = readCovered(slot);
+        return word(row + KEY_A) == keyA && word(row + KEY_B) == keyB && word(row + LINK) < 0;
     }
 
-    private int findInChain(int bucket, long keyA, long keyB) {
-        int slot = buckets.slot(bucket, Buckets.CHAIN);
+    private int findInChain(long bucket, long keyA, long keyB) {
+        int slot = Buckets.slot(bucket, Buckets.CHAIN);
         while (slot != NONE && !hasKey(slot, keyA, keyB)) {
             slot = next(slot);
         }
@@ -337,17 +374,17 @@ public final class RecordTable extends Rows {
 
     /** Names the slot in its bucket, and returns the link that its record must have. */
     private long enter(int slot, long home) {
-        int bucket = (int) home;
-        long taken = buckets.put(bucket, home, slot);
-        return link(bucket, (int) (taken >>> Integer.SIZE), (int) taken);
+        long bucket = bucketOf(home);
+        int entry = Buckets.take(bucket, home);
+        return link((int) home, entry, Buckets.fill(bucket, entry, slot));
     }
 
     private static long link(int bucket, int entry, int next) {
         return IN_USE | (long) bucket << BUCKET_SHIFT | (long) entry << ENTRY_SHIFT | next;
     }
 
-    private void unchain(int bucket, int slot) {
-        int before = buckets.slot(bucket, Buckets.CHAIN);
+    private void unchain(long bucket, int slot) {
+        int before = Buckets.slot(bucket, Buckets.CHAIN);
         while (next(before) != slot) {
             before = next(before);
         }
@@ -360,15 +397,16 @@ public final class RecordTable extends Rows {
         if (low % SPLITS_FETCHED == 0) {
             fetchForSplits(low);
         }
-        int waiting = buckets.slot(low, Buckets.CHAIN);
+        long bucket = buckets.address(low);
+        int waiting = Buckets.slot(bucket, Buckets.CHAIN);
         for (int entry = 0; entry < Buckets.CHAIN; entry++) {
-            int slot = buckets.slot(low, entry);
+            int slot = Buckets.slot(bucket, entry);
             if (slot != NONE) {
                 setNext(slot, waiting);
                 waiting = slot;
             }
         }
-        buckets.clear(low);
+        Buckets.clear(bucket);
         buckets.allocate(++bucketCount);
         highBit = Integer.highestOneBit(bucketCount);
         while (waiting != NONE) {
@@ -383,23 +421,25 @@ public final class RecordTable extends Rows {
         int count = 0;
         for (int bucket = first; bucket < first + SPLITS_FETCHED; bucket++) {
             for (int entry = 0; entry <= Buckets.CHAIN; entry++) {
-                splitSlots[count] = buckets.slot(bucket, entry);
-                count += Integer.signum(splitSlots[count]);
+                int slot = Buckets.slot(buckets.address(bucket), entry);
+                splitRows[count] = readCovered(slot);
+                count += Integer.signum(slot);
             }
         }
-        fetched += touch(splitSlots, count);
+        fetched += Lookahead.touch(splitRows, count, LINK) + Lookahead.touch(splitRows, count, KEY_B);
     }
 
     private int next(int slot) {
-        return (int) word(slot, LINK);
+        return (int) word(readCovered(slot) + LINK);
     }
 
     private void setNext(int slot, int next) {
-        edit(slot)[start(slot) + LINK] = (word(slot, LINK) & ~NEXT_MASK) | next;
+        long row = addressToEdit(slot);
+        putLong(row + LINK, (getLong(row + LINK) & ~NEXT_MASK) | next);
     }
 
-    private static int bucketIn(long link) {
-        return (int) (link >>> BUCKET_SHIFT) & (MAX_BUCKETS - 1);
+    private long bucketIn(long link) {
+        return buckets.address((int) (link >>> BUCKET_SHIFT) & (MAX_BUCKETS - 1));
     }
 
     /** Both halves of a 128-bit product, so that every bit depends on all of both factors. */

@@ -28,5 +28,10 @@ public interface ReplicatedMachine extends StateMachine {
 
         /** Empty if the batch has nothing for the lane. */
         Decoder slice(int lane);
+
+        /** Whether it is a restore's first entry in its log. */
+        default boolean beginsHistory() {
+            return false;
+        }
     }
 }

@@ -1,72 +1,92 @@
 package kestrel.state;
 
+import static kestrel.state.Chunks.ZEROS;
 import static kestrel.state.LongArray.PAGE_WORDS;
+import static org.agrona.UnsafeApi.getLong;
+import static org.agrona.UnsafeApi.putLong;
 
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage of an array or a table: endless rows of longs, zero until written. It grows by chunks, so nothing is ever moved. A row lies
- * within one chunk, so code that uses several of its fields can resolve it once, by {@link #readAny} or {@link #edit}.
+ * The storage of an array or a table: endless rows of longs, zero until written. It grows by {@link Chunks}, so nothing is ever
+ * moved. Code that uses several fields of a row can find it once, and gets one of the {@link Handles}. Bare addresses stay in this package.
  *
  * <p>During a snapshot a row is saved just before its first write. See {@link FrozenArray}.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // nothing before a fence can throw
 abstract sealed class Rows permits LongArray, RecordTable {
     static final long ALL_BITS = -1;
-    static final int MAX_CHUNK_WORDS = 1 << 15;
-    private static final long[] UNWRITTEN = new long[MAX_CHUNK_WORDS];
-    private static final long[] NO_WORDS = {};
-    private static final long[][] NO_CHUNKS = {};
+    static final int MAX_CHUNK_WORDS = Chunks.MAX_BYTES / Long.BYTES;
+    private static final long[] EMPTY_PAGE = new long[PAGE_WORDS];
 
     final int id;
     final int width;
+    final long rowBytes;
+    // Added to a row's address, these make its handle.
+    final long readRights;
+    final long editRights;
+
+    private final int fields;
     private final int rowShift;
     private final int rowMask;
     private final int chunkPages;
     private final long savedBits;
-    private long[][] chunks = NO_CHUNKS;
-    /** The chunks that can be written at once. One that has yet to be made, or that a snapshot needs, is null. */
-    private long[] @Nullable [] writable = NO_CHUNKS;
+    private final Chunks source;
+
+    /** Each chunk's address, or {@link Chunks#ZEROS} until it is written. */
+    private long[] chunks = {};
 
     private int chunkCount;
 
-    // The first chunk, to read and to write, or else no words. Most arrays are no longer than that, and so are flat.
-    long[] head = NO_WORDS;
-    long[] writableHead = NO_WORDS;
+    /** The first chunk. Most arrays are no longer than that. */
+    long head = ZEROS;
+
+    /** So many of the first rows have their chunks, and no snapshot needs them. */
+    int writableRows;
 
     private @Nullable FrozenArray frozen;
     private long[] savedRows = {};
 
-    /** Of each row's first field, a snapshot holds only {@code savedBits}. */
-    Rows(int id, int width, long savedBits) {
+    /** Of each row's first word, a snapshot holds only {@code savedBits}. */
+    Rows(int id, int width, int fields, long savedBits, Chunks source) {
         Invariant.check(width > 0 && width <= MAX_CHUNK_WORDS / PAGE_WORDS, "a chunk holds whole rows and pages");
         int chunkRows = Integer.highestOneBit(MAX_CHUNK_WORDS / width);
         this.id = id;
         this.width = width;
+        this.fields = fields;
         this.savedBits = savedBits;
+        this.source = source;
+        rowBytes = (long) width * Long.BYTES;
+        readRights = Handles.rights(fields, 0) + (long) (width - fields) * Long.BYTES;
+        editRights = readRights + Handles.rights(0, fields);
         rowShift = Integer.numberOfTrailingZeros(chunkRows);
         rowMask = chunkRows - 1;
         chunkPages = chunkRows * width / PAGE_WORDS;
     }
 
-    /** The chunk that holds the row, from {@link #start} on. It is only for reading, and only until the next write. */
-    final long[] readAny(int row) {
-        long[][] known = chunks;
+    /** The address of any row. It is only for reading, and only until the next write. */
+    final long readAny(int row) {
+        long[] known = chunks;
         int chunk = row >>> rowShift;
-        return isWithin(chunk, known.length) ? known[chunk] : UNWRITTEN;
+        return (isWithin(chunk, known.length) ? known[chunk] : ZEROS) + start(row);
     }
 
     /**
      * As {@link #readAny}, for a row that has been {@link #cover}ed or written. It has no second path, so the compiler
      * resolves a row only once for several reads.
      */
-    long[] readCovered(int row) {
-        long[][] known = chunks;
-        int chunk = row >>> rowShift;
-        if (!isWithin(chunk, known.length)) {
-            throw Invariant.broken("a slot is one that its table has given out");
+    final long readCovered(int row) {
+        return chunks[row >>> rowShift] + start(row);
+    }
+
+    /** As {@link #readCovered}, for many. */
+    final void readCovered(int[] rows, int count, long[] addresses) {
+        long[] known = chunks;
+        for (int i = 0; i < count; i++) {
+            addresses[i] = known[rows[i] >>> rowShift] + start(rows[i]);
         }
-        return known[chunk];
     }
 
     /** Lets the first rows be read by {@link #readCovered}, which takes no memory for them. */
@@ -74,50 +94,35 @@ abstract sealed class Rows permits LongArray, RecordTable {
         reach((rows - 1) >>> rowShift);
     }
 
-    /** As {@link #readAny}, but the row may be written, until the machine returns to its caller. */
-    public final long[] edit(int row) {
-        var known = writable;
-        int chunk = row >>> rowShift;
-        long[] words = isWithin(chunk, known.length) ? known[chunk] : null;
-        return words != null ? words : prepareToWrite(row);
+    /** In bytes, within the row's chunk. */
+    final long start(int row) {
+        return (row & rowMask) * rowBytes;
     }
 
-    final int start(int row) {
-        return (row & rowMask) * width;
+    /** The fence keeps the chunks from being reused meanwhile. */
+    final long word(long address) {
+        long value = getLong(address);
+        Reference.reachabilityFence(this);
+        return value;
     }
 
-    /** Loads both ends and the middle of each covered row into the processor's cache. The result means nothing. */
-    long touch(int[] rows, int count) {
-        long[][] known = chunks;
-        int shift = rowShift;
-        int mask = rowMask;
-        int words = width;
-        long loaded = 0;
-        for (int i = 0; i < count; i++) {
-            long[] chunk = known[rows[i] >>> shift];
-            int at = (rows[i] & mask) * words;
-            loaded += chunk[at] + chunk[at + words / 2] + chunk[at + words - 1];
-        }
-        return loaded;
-    }
-
-    /** Takes what {@link #edit} and {@link #start} gave for a row. */
-    void clear(long[] words, int at) {
-        System.arraycopy(UNWRITTEN, 0, words, at, width);
+    final void setWord(long address, long value) {
+        putLong(address, value);
+        Reference.reachabilityFence(this);
     }
 
     /** Adds with an overflow check, and returns the sum. */
-    static long add(long[] words, int at, long delta) {
-        long sum = Math.addExact(words[at], delta);
-        words[at] = sum;
+    final long addToWord(long address, long delta) {
+        long sum = Math.addExact(getLong(address), delta);
+        setWord(address, sum);
         return sum;
     }
 
     long bytes() {
-        return (long) chunkCount * chunkPages * PAGE_WORDS * Long.BYTES;
+        return (long) chunkCount * chunkWords() * Long.BYTES;
     }
 
-    int chunkRows() {
+    final int chunkRows() {
         return rowMask + 1;
     }
 
@@ -125,16 +130,20 @@ abstract sealed class Rows permits LongArray, RecordTable {
         return chunkPages;
     }
 
+    private int chunkWords() {
+        return chunkPages * PAGE_WORDS;
+    }
+
     /** Several threads may load at once. The slow part, touching new memory, is outside the lock. */
-    long[] chunkToLoad(int chunk) {
+    long chunkToLoad(int chunk) {
         synchronized (this) {
-            if (chunk < chunks.length && isWritten(chunks[chunk])) {
+            if (isWritten(chunk)) {
                 return chunks[chunk];
             }
         }
-        long[] fresh = new long[chunkPages * PAGE_WORDS];
+        long fresh = newChunk(chunk);
         synchronized (this) {
-            return install(chunk, fresh);
+            return isWritten(chunk) ? chunks[chunk] : install(chunk, fresh);
         }
     }
 
@@ -143,8 +152,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
         if (savedRows.length < words) {
             savedRows = new long[words];
         }
-        Arrays.fill(writable, null);
-        writableHead = NO_WORDS;
+        writableRows = 0;
         frozen = new FrozenArray(this, chunks.clone(), rowShift, savedRows, undo);
         return frozen;
     }
@@ -157,11 +165,11 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     /** Hands over the pages of a copy of a chunk. It reads nothing that changes, so any thread may call it. */
     void handOver(int chunk, long[] copy, PageSink to) {
-        for (int at = 0; savedBits != ALL_BITS && at < chunkPages * PAGE_WORDS; at += width) {
+        for (int at = 0; savedBits != ALL_BITS && at < chunkWords(); at += width) {
             copy[at] &= savedBits;
         }
         for (int page = 0, at = 0; page < chunkPages; page++, at += PAGE_WORDS) {
-            if (!Arrays.equals(copy, at, at + PAGE_WORDS, UNWRITTEN, 0, PAGE_WORDS)) {
+            if (!Arrays.equals(copy, at, at + PAGE_WORDS, EMPTY_PAGE, 0, PAGE_WORDS)) {
                 to.page(id, chunk * chunkPages + page, copy, at);
             }
         }
@@ -172,47 +180,47 @@ abstract sealed class Rows permits LongArray, RecordTable {
         return Integer.compareUnsigned(index, length) < 0;
     }
 
-    private long[] prepareToWrite(int row) {
-        int chunk = row >>> rowShift;
-        boolean isNeeded = frozen != null && frozen.save(row);
-        long[] words = allocated(chunk);
-        if (!isNeeded) {
-            writable[chunk] = words;
-            writableHead = chunk == 0 ? words : writableHead;
+    /** In bytes, from the first field. */
+    final long offset(int field) {
+        if (!isWithin(field, fields)) {
+            throw Invariant.broken("a field lies within its row");
         }
-        if (frozen != null && frozen.isSwept()) {
+        return (long) field * Long.BYTES;
+    }
+
+    /** Returns the row's address. If no snapshot needs any row, {@code allocatedRows} become {@link #writableRows}. */
+    final long prepareToWrite(int row, int allocatedRows) {
+        if (frozen == null || frozen.isSwept()) {
             frozen = null;
+            writableRows = allocatedRows;
+        } else {
+            frozen.save(row);
         }
-        return words;
+        int chunk = row >>> rowShift;
+        return (isWritten(chunk) ? chunks[chunk] : install(chunk, newChunk(chunk))) + start(row);
     }
 
-    @SuppressWarnings("ReferenceEquality") // UNWRITTEN is a marker
-    static boolean isWritten(long[] chunk) {
-        return chunk != UNWRITTEN;
+    private boolean isWritten(int chunk) {
+        return chunk < chunks.length && chunks[chunk] != ZEROS;
     }
 
-    private long[] allocated(int chunk) {
-        return chunk < chunks.length && isWritten(chunks[chunk])
-                ? chunks[chunk]
-                : install(chunk, new long[chunkPages * PAGE_WORDS]);
+    private long newChunk(int chunk) {
+        return source.take(chunkWords() * Long.BYTES, chunk == 0);
+    }
+
+    private long install(int chunk, long address) {
+        reach(chunk);
+        chunks[chunk] = address;
+        chunkCount++;
+        head = chunks[0];
+        return address;
     }
 
     private void reach(int chunk) {
         if (chunk >= chunks.length) {
             int known = chunks.length;
             chunks = Arrays.copyOf(chunks, Math.max(chunk + 1, known * 2));
-            Arrays.fill(chunks, known, chunks.length, UNWRITTEN);
-            writable = Arrays.copyOf(writable, chunks.length);
+            Arrays.fill(chunks, known, chunks.length, ZEROS);
         }
-    }
-
-    private long[] install(int chunk, long[] fresh) {
-        reach(chunk);
-        if (!isWritten(chunks[chunk])) {
-            chunkCount++;
-            chunks[chunk] = fresh;
-            head = chunk == 0 ? fresh : head;
-        }
-        return chunks[chunk];
     }
 }

@@ -1,5 +1,7 @@
 package kestrel.state;
 
+import static org.agrona.UnsafeApi.getLong;
+
 import java.util.Arrays;
 
 /**
@@ -29,7 +31,7 @@ final class UndoLog {
     }
 
     /** Returns the new entry's place. */
-    int add(long[] chunk, int offset, int width, int previous) {
+    int add(long chunk, int offset, int width, int previous) {
         int place = (size & (BLOCK_WORDS - 1)) + width < BLOCK_WORDS ? size : (size | (BLOCK_WORDS - 1)) + 1;
         if (place >>> BLOCK_SHIFT == blockCount) {
             addBlock();
@@ -37,7 +39,9 @@ final class UndoLog {
         long[] block = blocks[place >>> BLOCK_SHIFT];
         int at = place & (BLOCK_WORDS - 1);
         block[at] = (long) previous << Integer.SIZE | offset;
-        System.arraycopy(chunk, offset, block, at + 1, width);
+        for (int i = 0; i < width; i++) {
+            block[at + 1 + i] = getLong(chunk + (long) (offset + i) * Long.BYTES);
+        }
         size = Math.addExact(place, 1 + width);
         return place;
     }

@@ -155,7 +155,7 @@ class MemoryTest {
         rows.set(1, 1, 2);
         Capture capture = memory.startCapture(new Encoder());
 
-        rows.edit(1)[rows.offset(1) + 1] = 20;
+        LongArray.setField(rows.edit(1), 1, 20);
         capture.sweep(this::note);
 
         assertThat(handedOver).containsExactly("0=1", "1=2");

@@ -179,6 +179,25 @@ class RecordTableTest {
     }
 
     @Example
+    void aLookaheadNeverDeniesAKeyThatWasInsertedSinceItsFetch() {
+        RecordTable table = new Memory().newTable(1);
+        Lookahead lookahead = new Lookahead(table);
+        int denied = 0;
+        for (int first = 0; first < 20_000; first += 10) {
+            IntStream.range(first, first + 10).forEach(key -> lookahead.addKey(key, 0));
+            lookahead.fetchBuckets();
+            lookahead.clear();
+            for (int number = 0; number < 10; number++) {
+                denied += lookahead.mayHold(number) ? 0 : 1;
+                table.insert((long) first + number, 0);
+                assertThat(IntStream.rangeClosed(0, number).allMatch(lookahead::mayHold))
+                        .isTrue();
+            }
+        }
+        assertThat(denied).isGreaterThan(1000);
+    }
+
+    @Example
     void aLookaheadTakesAnyKeysAndSlotsAndChangesNothing() {
         RecordTable table = new Memory().newTable(2);
         Map<Key, Row> model = new HashMap<>();
@@ -208,7 +227,8 @@ class RecordTableTest {
     private static long fullestBucket(RecordTable table) {
         return Collections.max(IntStream.range(1, table.slotLimit())
                 .boxed()
-                .collect(Collectors.groupingBy(table::bucketHolding, Collectors.counting()))
+                .collect(Collectors.groupingBy(
+                        slot -> table.bucketHolding(table.readCovered(slot)), Collectors.counting()))
                 .values());
     }
 

@@ -8,6 +8,7 @@ import kestrel.cluster.CommandException;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.client.Accounts;
 import kestrel.web.LedgerSource;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +28,25 @@ final class GatewayLedger implements LedgerSource {
 
     @Override
     public Optional<Page> currentPage(Search search) {
-        return attempt(() -> history().now().ledgerPage(search));
+        return attempt(() -> history().now(accountsOf(search)).ledgerPage(search));
     }
 
     @Override
     public Optional<Map<Integer, Page>> shardPages(Map<Integer, Search> searches) {
-        return attempt(() -> history().now().shardPages(searches));
+        return attempt(() -> history()
+                .now(searches.values().stream()
+                        .findAny()
+                        .map(GatewayLedger::accountsOf)
+                        .orElse(Accounts.none()))
+                .shardPages(searches));
+    }
+
+    private static Accounts accountsOf(Search search) {
+        return switch (search.topic()) {
+            case FEED, GAP, EVENTS -> search.accounts();
+            case ACCOUNT, STATEMENT, ORDER, LATEST, CLOSED -> Accounts.range(search.owner(), search.owner());
+            default -> Accounts.all();
+        };
     }
 
     private static <T> Optional<T> attempt(Supplier<T> search) {

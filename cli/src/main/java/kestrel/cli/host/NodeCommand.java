@@ -32,6 +32,7 @@ import kestrel.platform.Address;
 import kestrel.protocol.Encoder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
+import kestrel.state.ChunkPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -106,7 +107,8 @@ public final class NodeCommand implements Runnable {
         // Forty matching processes may be replaying together, and should not all set up their tuners together either.
         Duration delay = Duration.ofMillis(
                 role == Role.MATCHING ? ThreadLocalRandom.current().nextLong(6000, 12_000) : 1000);
-        HostTuner tuner = HostTuner.start(delay, true, folder.file().tuning().get(Setting.OWN_CORES) != 0);
+        HostTuner tuner =
+                HostTuner.start(delay, ChunkPool::tend, folder.file().tuning().get(Setting.OWN_CORES) != 0);
         if (JvmOptions.isOneOfMany(role, folder.members())) {
             tuner.favourInCrowd(loop);
         } else if (awaited) {

@@ -32,7 +32,17 @@ public final class PartitionCommand {
                 description = "Three, one for each new member. Default: loopback.")
         List<String> hosts = new ArrayList<>();
 
-        @Option(names = "--base-port", paramLabel = "N", description = "The first of six ports. Default: free ones.")
+        @Option(
+                names = "--order-hosts",
+                split = ",",
+                paramLabel = "HOST[/ZONE]",
+                description = "Three, for the order log that comes with the second partition. Default: as --hosts.")
+        List<String> orderHosts = new ArrayList<>();
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "N",
+                description = "The first of six ports, or twelve with an order log. Default: free ones.")
         int basePort;
 
         @Option(names = "--split", paramLabel = "P", description = "The partition that gives. Default: the largest.")
@@ -43,22 +53,30 @@ public final class PartitionCommand {
 
         @Override
         public void run() {
-            if (!hosts.isEmpty() && hosts.size() != ClusterSpec.MEMBERS) {
-                throw new CommandException("--hosts takes three hosts");
-            }
-            List<Growth.Place> places = IntStream.range(0, ClusterSpec.MEMBERS)
-                    .mapToObj(i -> Arguments.place(
-                            hosts.isEmpty() ? "127.0.0.1" : hosts.get(i), basePort == 0 ? 0 : basePort + 2 * i))
-                    .toList();
+            List<Growth.Place> places = places("--hosts", hosts, 0);
+            List<Growth.Place> orderPlaces =
+                    places("--order-hosts", orderHosts.isEmpty() ? hosts : orderHosts, ClusterSpec.MEMBERS);
             options.change(site -> {
                 Partitions partitions = new Partitions(site);
                 if (abort) {
                     partitions.abort();
                     System.out.println("the new partition is called off");
                 } else {
-                    System.out.println("funds partition " + partitions.add(from, places) + " has its accounts");
+                    System.out.println(
+                            "funds partition " + partitions.add(from, places, orderPlaces) + " has its accounts");
                 }
             });
+        }
+
+        private List<Growth.Place> places(String option, List<String> named, int processesBefore) {
+            if (!named.isEmpty() && named.size() != ClusterSpec.MEMBERS) {
+                throw new CommandException(option + " takes three hosts");
+            }
+            return IntStream.range(0, ClusterSpec.MEMBERS)
+                    .mapToObj(i -> Arguments.place(
+                            named.isEmpty() ? "127.0.0.1" : named.get(i),
+                            basePort == 0 ? 0 : basePort + 2 * (processesBefore + i)))
+                    .toList();
         }
     }
 }

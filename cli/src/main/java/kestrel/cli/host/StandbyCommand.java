@@ -18,7 +18,6 @@ import kestrel.operations.Losses;
 import kestrel.operations.Standby;
 import kestrel.operations.StandbyLosses;
 import kestrel.protocol.Listing;
-import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +45,7 @@ public final class StandbyCommand {
                 .put("ready", view.whyNotReady().isEmpty())
                 .put("why_not_ready", view.whyNotReady().isEmpty() ? null : view.whyNotReady())
                 .put("lag_ms", view.lagMillis())
-                .put("attached", view.sites().stage() == Sites.Stage.ATTACHED)
+                .put("attached", view.sites().isBound() && !view.isSuperseded())
                 .put("hears_other_site", view.best().hearsOtherSite())
                 .put("witness", view.sites().hasStandby() ? view.sites().witness() : null)
                 .put("witness_trouble", view.witnessTrouble().orElse(null))

@@ -151,7 +151,7 @@ public final class StatusCommand implements Runnable {
                 : state.shards().stream().map(shard -> "shard-" + shard).collect(Collectors.joining(" "));
         return ROW.formatted(
                         state.name(),
-                        Words.of(state.spec().role()),
+                        state.spec().roleName(),
                         Words.of(state.health()),
                         state.pid().isPresent() ? String.valueOf(state.pid().getAsLong()) : "-",
                         state.spec().address(),
@@ -170,7 +170,7 @@ public final class StatusCommand implements Runnable {
             ObjectNode process = processes
                     .addObject()
                     .put("name", state.name())
-                    .put("role", Words.of(state.spec().role()))
+                    .put("role", state.spec().roleName())
                     .putNull("pid")
                     .put("state", Words.of(state.health()))
                     .put("data_dir", folder.dataDir(state.name()).toString())
@@ -183,7 +183,7 @@ public final class StatusCommand implements Runnable {
                             state.status() == null
                                     ? null
                                     : state.status().release().name());
-            if (state.spec().role() == Role.FUNDS) {
+            if (state.spec().role() == Role.FUNDS && !state.spec().keepsOrderLog()) {
                 process.put("partition", state.spec().partition());
             }
             Sickness sickness = state.sickness();

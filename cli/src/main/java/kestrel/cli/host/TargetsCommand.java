@@ -5,7 +5,6 @@ import kestrel.cli.options.DirOption;
 import kestrel.cluster.ClusterFolder;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
-import kestrel.protocol.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.node.ArrayNode;
@@ -33,7 +32,7 @@ public final class TargetsCommand implements Runnable {
                         .put("__scheme__", schemeAndTarget[0])
                         .put("cluster", HexFormat.of().toHexDigits(folder.file().id()))
                         .put("process", member.name())
-                        .put("role", Words.of(member.role()))
+                        .put("role", member.roleName())
                         .put("zone", member.zone());
             }
         }

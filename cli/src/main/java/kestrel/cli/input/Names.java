@@ -6,11 +6,12 @@ import java.util.Locale;
 import java.util.Map;
 import kestrel.protocol.Listing;
 
-/** The ids of assets or of pairs, by name in any case. */
+/** The ids of assets or of pairs, by name in any case. A name that comes again stands for its last id. */
 final class Names {
     static final int UNKNOWN = -1;
 
     private final Map<String, Integer> ids = new HashMap<>();
+    private int count;
 
     Names(List<String> names) {
         names.forEach(this::add);
@@ -25,7 +26,7 @@ final class Names {
     }
 
     int add(String name) {
-        int id = ids.size();
+        int id = count++;
         ids.put(name.toUpperCase(Locale.ROOT), id);
         return id;
     }

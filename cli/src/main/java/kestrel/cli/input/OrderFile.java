@@ -11,6 +11,7 @@ import kestrel.client.Markets;
 import kestrel.client.TermsReader;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderType;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -25,10 +26,6 @@ import kestrel.protocol.funds.AccountCall;
  * only marked as rejected.
  */
 public final class OrderFile {
-    private enum Type {
-        LIMIT,
-        MARKET
-    }
 
     private enum Truth {
         FALSE,
@@ -50,7 +47,9 @@ public final class OrderFile {
             "bids",
             "asks",
             "window_ms",
-            "value");
+            "value",
+            "stop_price");
+
     private static final int TIME = HEADER.column("time_us");
     private static final int ACCOUNT = HEADER.column("account");
     private static final int ACTION = HEADER.column("action");
@@ -73,6 +72,7 @@ public final class OrderFile {
     private static final int BIDS = HEADER.column("bids");
     private static final int ASKS = HEADER.column("asks");
     private static final int WINDOW = HEADER.column("window_ms");
+    private static final int STOP_PRICE = HEADER.column("stop_price");
     private static final int VALUE = HEADER.column("value");
     private static final Pattern LEVELS = Pattern.compile("[0-9.,eE+-]+:[0-9.,eE+-]+( .*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)([01]?[0-9]|2[0-3]):[0-5][0-9]( [a-z]+)?");
@@ -85,7 +85,7 @@ public final class OrderFile {
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
     private static final Truth[] TRUTHS = Truth.values();
     private static final Side[] SIDES = Side.values();
-    private static final Type[] TYPES = Type.values();
+    private static final OrderType[] TYPES = OrderType.values();
     private static final TimeInForce[] TIFS = TimeInForce.values();
     /** Leaves room to turn any time into nanoseconds. */
     private static final long MAX_TIME_MICROS = Long.MAX_VALUE / 2000;
@@ -113,6 +113,7 @@ public final class OrderFile {
         private static int columnOf(TermsReader.Part part) {
             return switch (part) {
                 case PRICE -> PRICE;
+                case STOP_PRICE -> STOP_PRICE;
                 case QUANTITY -> QUANTITY;
                 case VALUE -> VALUE;
                 case MAX_SPEND -> MAX_SPEND;
@@ -209,7 +210,11 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
+<<<<<<< HEAD
         for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET, TYPE, TIF}) {
+=======
+        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, QUANTITY, TARGET}) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }
@@ -250,9 +255,9 @@ public final class OrderFile {
             throw row.badValue(TARGET, "does not apply to a new order; has a comma cut a number before it in two?");
         }
         Side side = row.word(SIDE, SIDES);
-        boolean market = row.word(TYPE, TYPES) == Type.MARKET;
-        TimeInForce tif = market && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
-        order.request.limit(account, id, pair, side, tif, 0, 0).market = market;
+        OrderType type = row.word(TYPE, TYPES);
+        TimeInForce tif = type.isMarket() && !row.has(TIF) ? TimeInForce.IOC : row.word(TIF, TIFS);
+        order.request.ofType(account, id, pair, side, type, tif);
     }
 
     private void replace(CsvInput row, long account, long id, int pair) {

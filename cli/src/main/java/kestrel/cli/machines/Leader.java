@@ -81,9 +81,6 @@ final class Leader implements LeaderContext {
     public void requestSeal() {}
 
     @Override
-    public void requestWatermark() {}
-
-    @Override
     public long micros() {
         return micros;
     }

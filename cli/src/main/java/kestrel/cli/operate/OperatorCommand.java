@@ -11,6 +11,8 @@ import kestrel.client.ClientException;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
+import kestrel.protocol.AccountTerms;
+import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.Declined;
@@ -96,6 +98,15 @@ abstract class OperatorCommand implements Runnable {
         Venue venue = decide(client, action);
         PendingAction.forget(pendingFile);
         System.out.println("done: " + operation.describe(venue.listing()));
+    }
+
+    final AccountTerms terms(BlockingClient client) {
+        Venue venue = client.venue();
+        Key own = venue.key(keyFile.or(dir.open()::operator).id());
+        if (own == null || !own.isVenues()) {
+            throw new CommandException("only the venue's operator may list fee classes and firms");
+        }
+        return venue.terms();
     }
 
     private void finish(BlockingClient client, PendingAction earlier) {

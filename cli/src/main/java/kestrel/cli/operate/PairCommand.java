@@ -20,8 +20,10 @@ import kestrel.protocol.Protection;
 import kestrel.protocol.Words;
 import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ChangeGuards;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
@@ -34,14 +36,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "pair",
-        description = "Adds and lists pairs, changes their fees and protection, and halts, opens or auctions them.",
+        description = "Adds and lists pairs, changes their terms, and halts, opens, auctions or ends them.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             PairCommand.Add.class,
             PairCommand.ListAll.class,
             PairCommand.Fees.class,
             PairCommand.Protect.class,
-            PairCommand.State.class
+            PairCommand.State.class,
+            PairCommand.Relist.class,
+            PairCommand.Delist.class
         })
 public final class PairCommand {
     private static final String STATES = "open|auction|post-only|cancel-only|halted";
@@ -49,7 +53,7 @@ public final class PairCommand {
     private PairCommand() {}
 
     private static PairState state(String word) {
-        return PairState.KNOWN.stream()
+        return PairState.SETTABLE.stream()
                 .filter(state -> state.name().equalsIgnoreCase(word.replace('-', '_')))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("a pair's state is one of " + STATES + ", not " + word));
@@ -68,6 +72,22 @@ public final class PairCommand {
             throw new CommandException(option + " must be a plain number such as 0.01, not " + text);
         }
         return amount.value();
+    }
+
+    private static BigDecimal size(String option, String text) {
+        BigDecimal size = amount(option, text);
+        if (size.signum() == 0) {
+            throw new CommandException(option + " must be a positive number such as 0.01, not " + text);
+        }
+        return size;
+    }
+
+    private static long lotUnits(Asset base, BigDecimal lotSize) {
+        return PairTerms.units("the lot size", base, lotSize);
+    }
+
+    private static long tickLotUnits(Asset quote, BigDecimal tickSize, BigDecimal lotSize) {
+        return PairTerms.units("the tick size times the lot size", quote, tickSize.multiply(lotSize));
     }
 
     /** Those that are not given stay as they are. */
@@ -185,18 +205,10 @@ public final class PairCommand {
         @Option(names = "--quote", required = true, paramLabel = "ASSET", description = "What prices are in.")
         String quote = "";
 
-        @Option(
-                names = "--tick-size",
-                required = true,
-                paramLabel = "X",
-                description = "The step of prices, fixed for good.")
+        @Option(names = "--tick-size", required = true, paramLabel = "X", description = "The step of prices.")
         String tick = "";
 
-        @Option(
-                names = "--lot-size",
-                required = true,
-                paramLabel = "X",
-                description = "The step of quantities, fixed for good.")
+        @Option(names = "--lot-size", required = true, paramLabel = "X", description = "The step of quantities.")
         String lot = "";
 
         @Option(names = "--maker-fee-bps", paramLabel = "N", description = "Default: 0.")
@@ -229,11 +241,8 @@ public final class PairCommand {
             Asset baseAsset = asset(listing, base);
             Asset quoteAsset = asset(listing, quote);
             BigDecimal lotSize = size("--lot-size", lot);
-            long lotUnits = PairTerms.units("the lot size", baseAsset, lotSize);
-            long tickLotUnits = PairTerms.units(
-                    "the tick size times the lot size",
-                    quoteAsset,
-                    size("--tick-size", tick).multiply(lotSize));
+            long lotUnits = lotUnits(baseAsset, lotSize);
+            long tickLotUnits = tickLotUnits(quoteAsset, size("--tick-size", tick), lotSize);
             Pair pair = new Pair(
                     0,
                     name,
@@ -258,14 +267,6 @@ public final class PairCommand {
                     .orElseThrow(() ->
                             new CommandException("there is no asset " + name + "; list it with kestrel asset add"));
         }
-
-        private static BigDecimal size(String option, String text) {
-            BigDecimal size = amount(option, text);
-            if (size.signum() == 0) {
-                throw new CommandException(option + " must be a positive number such as 0.01, not " + text);
-            }
-            return size;
-        }
     }
 
     @Command(name = "list", description = "Prints the pairs as CSV, with their fees, states and protection.")
@@ -279,7 +280,7 @@ public final class PairCommand {
             Listing listing = client.markets().listing();
             Map<Integer, Long> pauses = client.pauses();
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER)) {
-                for (Pair pair : listing.pairs()) {
+                for (Pair pair : listing.latestPairs()) {
                     out.text(pair.name())
                             .text(listing.assets().get(pair.base()).name())
                             .text(listing.assets().get(pair.quote()).name());
@@ -373,6 +374,54 @@ public final class PairCommand {
             Listing listing = client.markets().listing();
             Pair pair = Arguments.pair(listing, name);
             operate(client, reference.addTo(new SetPairState(pair.id(), state(state)), pair, listing));
+        }
+    }
+
+    @Command(name = "relist", description = "Cancels all of a pair's orders, and gives it a new tick or lot.")
+    static final class Relist extends OperatorCommand {
+        @Parameters(paramLabel = "NAME", description = "The pair.")
+        String name = "";
+
+        @Option(names = "--tick-size", paramLabel = "X", description = "The new step of prices.")
+        @Nullable
+        String tick;
+
+        @Option(names = "--lot-size", paramLabel = "X", description = "The new step of quantities.")
+        @Nullable
+        String lot;
+
+        @Override
+        void run(BlockingClient client) {
+            if (tick == null && lot == null) {
+                throw new CommandException("give --tick-size, --lot-size or both");
+            }
+            Listing listing = client.markets().listing();
+            Pair pair = Arguments.pair(listing, name);
+            BigDecimal tickSize = tick == null ? listing.tickSize(pair) : size("--tick-size", tick);
+            BigDecimal lotSize = lot == null ? listing.lotSize(pair) : size("--lot-size", lot);
+            operate(
+                    client,
+                    new RelistPair(
+                            pair.id(),
+                            lotUnits(listing.assets().get(pair.base()), lotSize),
+                            tickLotUnits(listing.assets().get(pair.quote()), tickSize, lotSize)));
+        }
+    }
+
+    @Command(
+            name = "delist",
+            description =
+                    "Cancels all of a pair's orders, and ends it. Its trades stay, and pair add can bring it back.")
+    static final class Delist extends OperatorCommand {
+        @Parameters(paramLabel = "NAME", description = "The pair.")
+        String name = "";
+
+        @Override
+        void run(BlockingClient client) {
+            operate(
+                    client,
+                    new DelistPair(
+                            Arguments.pair(client.markets().listing(), name).id()));
         }
     }
 }

@@ -8,6 +8,7 @@ import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.history.Search;
 import kestrel.protocol.Pair;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.ReverseTrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,11 +28,13 @@ public final class ReverseCommand extends OperatorCommand {
         Pair pair = Arguments.pair(client.markets().listing(), pairName);
         List<ReverseTrade> found = new ArrayList<>();
         try (History history = new History(dir.open().spec())) {
-            history.now()
-                    .readLedger(
-                            Search.of(Search.Topic.TRADE, pair.id(), tradeSeq),
-                            page -> page.forEachRecord(
-                                    (stamp, _, record) -> found.add(ReverseTrade.of(stamp, record.trade))));
+            History.Moment now = history.now(Accounts.none());
+            for (Pair listed : client.markets().listing().listingsOf(pair)) {
+                now.readLedger(
+                        Search.of(Search.Topic.TRADE, listed.id(), tradeSeq),
+                        page -> page.forEachRecord(
+                                (stamp, _, record) -> found.add(ReverseTrade.of(stamp, record.trade))));
+            }
         }
         if (found.isEmpty()) {
             throw new CommandException("the ledger has no trade " + tradeSeq + " of " + pair.name());

@@ -42,7 +42,7 @@ public final class Arguments {
 
     /** Names are in any case, as in files. */
     public static Pair pair(Listing listing, String name) {
-        return listing.pairs().stream()
+        return listing.latestPairs().stream()
                 .filter(pair -> pair.name().equalsIgnoreCase(name))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("there is no pair " + name + "; see kestrel pair list"));

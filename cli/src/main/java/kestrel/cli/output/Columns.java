@@ -7,6 +7,7 @@ import kestrel.protocol.Stamp;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
@@ -33,6 +34,15 @@ public final class Columns {
             case PAIR -> "pair";
             case OPERATION -> Words.of(record.operated().operation().kind());
         };
+    }
+
+    /** The same for one of its postings. A rebate's are the only ones of a trade that go against the flow of their asset. */
+    public static String kindOf(LedgerRecord kind, LedgerReader record, long account, int asset, long units) {
+        LedgerTrade trade = record.trade;
+        boolean isRebate = kind == LedgerRecord.TRADE
+                && asset == trade.receivedAsset(trade.takerSide)
+                && account == (units < 0 ? Listing.FEE_ACCOUNT : trade.makerAccount);
+        return isRebate ? "rebate" : kindOf(kind, record);
     }
 
     public CsvOutput pair(int pair) {

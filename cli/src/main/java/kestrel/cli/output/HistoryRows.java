@@ -28,7 +28,7 @@ import kestrel.protocol.operate.ReverseTrade;
 /** Writes an order's history as CSV. */
 public final class HistoryRows implements OrderHistory.Listener {
     public static final String HEADER =
-            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history";
+            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,stop_price";
 
     private final Listing listing;
     private final long account;
@@ -36,6 +36,7 @@ public final class HistoryRows implements OrderHistory.Listener {
     private final Set<TradeId> reversed;
     private final CsvOutput out;
     private final Columns columns;
+
     private final LedgerTrade fill = new LedgerTrade();
     private List<Long> lastTerms = List.of();
 
@@ -56,13 +57,17 @@ public final class HistoryRows implements OrderHistory.Listener {
             case REQUEST -> onRequest(stamp, pair, request, result.pairSeq);
             case TRADE -> onFill(stamp, fill.set(pair, request, result.pairSeq, result.trade));
             case RESTING -> {
-                start(stamp, "resting", "", pair.id(), result.pairSeq)
+                start(stamp, result.waits() ? "waiting" : "resting", "", pair.id(), result.pairSeq)
                         .number(order)
                         .text(Words.of(result.side))
                         .empty();
                 columns.priceAndQuantity(pair.id(), request.price, result.quantity)
                         .empty(2);
-                endWithMoney(pair.paidAsset(result.side), result.released);
+                endWithMoney(
+                        pair.paidAsset(result.side),
+                        result.released,
+                        pair,
+                        result.states.requester == null ? 0 : result.states.requester.stopPrice());
             }
             case LADDER -> onLadder(stamp, result.ladder);
             default -> {
@@ -106,7 +111,7 @@ public final class HistoryRows implements OrderHistory.Listener {
                     .number(order)
                     .text(Words.of(side))
                     .text(Words.of(tif));
-            columns.priceAndQuantity(trade.pair, limit, total).empty(6).endRow();
+            columns.priceAndQuantity(trade.pair, limit, total).empty(7).endRow();
         }
         onFill(stamp, trade);
     }
@@ -117,13 +122,13 @@ public final class HistoryRows implements OrderHistory.Listener {
                 ? ReverseTrade.of(stamp, record.trade)
                 : (ReverseTrade) record.operated().operation();
         record.postings((owner, asset, units) -> {
-            start(stamp, "posting", Columns.kindOf(kind, record), trade.pair(), 0)
+            start(stamp, "posting", Columns.kindOf(kind, record, owner, asset, units), trade.pair(), 0)
                     .empty(5)
                     .number(trade.tradeSeq())
                     .empty()
                     .number(owner);
             columns.assetAndAmount(asset, units);
-            columns.history(stamp, kind, record).endRow();
+            columns.history(stamp, kind, record).empty().endRow();
         });
     }
 
@@ -133,7 +138,12 @@ public final class HistoryRows implements OrderHistory.Listener {
             return;
         }
         boolean removal = request.action == Action.REMOVE;
-        start(stamp, Words.of(request.action), removal ? Words.of(request.removal) : "", pair.id(), pairSeq);
+        start(
+                stamp,
+                request.isTriggered() ? "triggered" : Words.of(request.action),
+                removal ? Words.of(request.removal) : "",
+                pair.id(),
+                pairSeq);
         var _ = request.clientOrderId == 0 ? out.empty() : out.number(request.clientOrderId);
         if (request.action == Action.NEW) {
             out.text(Words.of(request.side)).text(Words.of(request.tif));
@@ -144,7 +154,8 @@ public final class HistoryRows implements OrderHistory.Listener {
                 ? columns.priceAndQuantity(pair.id(), request.price, request.quantity)
                 : out.empty(2);
         out.empty(2);
-        endWithMoney(pair.paidAsset(request.side), request.locked);
+        endWithMoney(
+                pair.paidAsset(request.side), request.isTriggered() ? 0 : request.locked, pair, request.stopPrice());
     }
 
     /** A row for each level that was asked for. The first of a side has what that side added to the locks. */
@@ -204,7 +215,7 @@ public final class HistoryRows implements OrderHistory.Listener {
         columns.priceAndQuantity(trade.pair, trade.price, trade.quantity).number(trade.tradeSeq);
         out.text(side == trade.takerSide ? "taker" : "maker");
         money(trade.receivedAsset(side), trade.fee(side));
-        columns.history(trade.timeMicros(stamp)).endRow();
+        columns.history(trade.timeMicros(stamp)).empty().endRow();
     }
 
     private CsvOutput start(long stamp, String event, String reason, int pair, long pairSeq) {
@@ -214,7 +225,12 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     private void endWithMoney(int asset, long units) {
-        money(asset, units).empty().endRow();
+        money(asset, units).empty(2).endRow();
+    }
+
+    private void endWithMoney(int asset, long units, Pair pair, long stopPrice) {
+        money(asset, units).empty();
+        columns.price(pair.id(), stopPrice).endRow();
     }
 
     private CsvOutput money(int asset, long units) {

@@ -15,6 +15,7 @@ import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.client.Accounts;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +51,11 @@ public final class HistoryCommand implements Runnable {
     @Override
     public void run() {
         try (History history = Clients.history(dir.open())) {
+<<<<<<< HEAD
             History.Moment now = history.wholeBefore(Long.MAX_VALUE);
+=======
+            History.Moment now = history.now(Accounts.range(Math.max(0, account), Math.max(0, account)));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
             OrderHistory found = OrderHistory.find(now, account, order, pair, period::limit);
             boolean isNarrowed = period.isGiven() && !found.isEmpty();

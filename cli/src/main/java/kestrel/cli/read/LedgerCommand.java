@@ -35,8 +35,8 @@ public final class LedgerCommand implements Runnable {
                 records++;
                 long time = record.timeStamp(stamp);
                 if (time >= wanted.fromStamp() && time < wanted.toStamp()) {
-                    String name = Columns.kindOf(kind, record);
                     record.postings((account, asset, units) -> {
+                        String name = Columns.kindOf(kind, record, account, asset, units);
                         out.number(records)
                                 .number(record.timeMicros(stamp))
                                 .text(name)

@@ -7,7 +7,9 @@ import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.history.Search;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.Operated;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +28,8 @@ public final class OperationsCommand implements Runnable {
     public void run() {
         Search search = period.limit(Search.of(Search.Topic.OPERATIONS, 0, 0));
         try (History history = Clients.history(dir.open())) {
-            History.Moment now = history.now();
+            // Operators' actions are logged by the partition that has the fee account.
+            History.Moment now = history.now(Accounts.range(Listing.FEE_ACCOUNT, Listing.FEE_ACCOUNT));
             try (CsvOutput out = CsvOutput.toStandardOutput("time_us,version,key,kind,detail")) {
                 now.readLedger(
                         search,

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 public final class OrdersCommand implements Runnable {
     private static final String HEADER = "account,client_order_id,pair,side,price,quantity";
 
-    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label";
+    private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label,stop_price";
 
     static final class Closed {
         @Option(names = "--closed", required = true, description = "Those that have ended, the last first.")
@@ -45,6 +45,13 @@ public final class OrdersCommand implements Runnable {
     @ArgGroup(exclusive = false)
     @Nullable
     Closed closed;
+
+    /**
+     * Tells waiting stops from resting orders. It is off so that programs written for 0.5.0 get the columns that they know. Turn it
+     * on for accounts that use stops (journal/commands.md).
+     */
+    @Option(names = "--stop-prices", description = "Add the column stop_price, which only a waiting stop fills.")
+    boolean withStopPrices;
 
     @Mixin
     DirOption dir = new DirOption();
@@ -85,7 +92,8 @@ public final class OrdersCommand implements Runnable {
                         columns.quantity(order.pair(), order.filled());
                     }
                     out.text(Words.of(order.outcome())).number(order.timeMicros());
-                    (order.label().isEmpty() ? out.empty() : out.anyText(order.label())).endRow();
+                    var _ = order.label().isEmpty() ? out.empty() : out.anyText(order.label());
+                    columns.price(order.pair(), order.stopPrice()).endRow();
                 }
                 from = page.next();
                 missingBefore = Math.max(missingBefore, page.missingBeforeMicros());
@@ -97,14 +105,18 @@ public final class OrdersCommand implements Runnable {
         }
     }
 
-    private static void print(BlockingClient client) {
-        try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("orders", 0))) {
+    private void print(BlockingClient client) {
+        try (CsvOutput out = CsvOutput.toStandardOutput(withStopPrices ? HEADER + ",stop_price" : HEADER)
+                .withProgress(new Progress("orders", 0))) {
             Columns columns = new Columns(client.markets().listing(), out);
             client.listOrders(order -> {
                 out.number(order.account()).number(order.clientOrderId());
                 columns.pair(order.pair()).text(Words.of(order.side()));
-                columns.priceAndQuantity(order.pair(), order.price(), order.quantity())
-                        .endRow();
+                columns.priceAndQuantity(order.pair(), order.price(), order.quantity());
+                if (withStopPrices) {
+                    columns.price(order.pair(), order.state().stopPrice());
+                }
+                out.endRow();
             });
         }
     }

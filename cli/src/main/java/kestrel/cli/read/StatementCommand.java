@@ -15,6 +15,7 @@ import kestrel.history.Search;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import picocli.CommandLine.Command;
@@ -45,7 +46,11 @@ public final class StatementCommand implements Runnable {
         }
         Search search = period.limit(Search.of(Search.Topic.ACCOUNT, account, 0));
         try (History history = Clients.history(dir.open())) {
+<<<<<<< HEAD
             History.Moment now = history.wholeBefore(search.toStamp());
+=======
+            History.Moment now = history.now(Accounts.range(account, account));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
                 Statement statement = new Statement(now.listing(), out);
                 // A search of its own, since a long uncross from before the period can be booked after its first
@@ -79,7 +84,7 @@ public final class StatementCommand implements Runnable {
             page.forEachRecord((stamp, kind, record) -> record.postings((owner, asset, units) -> {
                 if (owner == account) {
                     open();
-                    out.number(record.timeMicros(stamp)).text(Columns.kindOf(kind, record));
+                    out.number(record.timeMicros(stamp)).text(Columns.kindOf(kind, record, owner, asset, units));
                     columns.assetAndAmount(asset, units);
                     columns.amount(asset, balances.merge(asset, units, Math::addExact));
                     columns.trade(kind, record);

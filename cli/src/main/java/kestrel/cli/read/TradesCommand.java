@@ -29,16 +29,27 @@ public final class TradesCommand implements Runnable {
     public void run() {
         Search search = period.limit(Search.feedOf(Accounts.all()));
         try (History history = new History(dir.open().spec())) {
+<<<<<<< HEAD
             History.Moment now = history.wholeBefore(search.toStamp());
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("trades", 0))) {
+=======
+            History.Moment now = history.now(Accounts.none());
+            boolean hasRebates = now.listing().standing().hasFeeClasses();
+            try (CsvOutput out = CsvOutput.toStandardOutput(hasRebates ? HEADER + ",rebate" : HEADER)
+                    .withProgress(new Progress("trades", 0))) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 Columns columns = new Columns(now.listing(), out);
                 now.readLedger(
                         search,
                         page -> page.forEachRecord((stamp, kind, record) -> {
                             if (kind == LedgerRecord.TRADE) {
                                 print(record.timeMicros(stamp), record.trade, columns)
-                                        .text(Boolean.toString(page.isReversed(record.trade)))
-                                        .endRow();
+                                        .text(Boolean.toString(page.isReversed(record.trade)));
+                                if (hasRebates) {
+                                    columns.amount(
+                                            record.trade.receivedAsset(record.trade.takerSide), record.trade.rebate);
+                                }
+                                out.endRow();
                             }
                         }));
             }

@@ -23,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** Events that one thread notes as plain numbers, and another turns into rows of a reports file. */
 final class ReportBatch {
     static final String HEADER =
-            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail,level_price,locked_base";
+            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history";
+
+    /** Those that came with 0.6.0. */
+    static final String MORE_COLUMNS = ",detail,level_price,locked_base,rebate,public_id";
+
     static final int CAPACITY = 4096;
 
-    private static final int WIDTH = 12;
+    private static final int WIDTH = 13;
     /** In place of a pair that is not listed. */
     private static final int UNLISTED = Integer.MIN_VALUE;
 
@@ -56,10 +60,12 @@ final class ReportBatch {
     private final ByteArrayOutputStream text = new ByteArrayOutputStream();
     private final CsvOutput out = CsvOutput.toMemory(text);
     private final Listing listing;
+    private final boolean allColumns;
     private final Columns columns;
     private int end;
 
-    ReportBatch(Listing listing) {
+    ReportBatch(Listing listing, boolean allColumns) {
+        this.allColumns = allColumns;
         this.listing = listing;
         columns = new Columns(listing, out);
     }
@@ -126,13 +132,14 @@ final class ReportBatch {
         fields[at + 4] = report.pairSeq;
         fields[at + 5] = report.price;
         fields[at + 6] = report.quantity;
-        fields[at + 7] = report.tradeSeq;
+        fields[at + 7] = report.event == Event.RESTING ? report.publicId : report.tradeSeq;
         fields[at + 8] = report.event == Event.FILL ? report.fee : report.locked;
         fields[at + 9] = report.timeMicros;
         fields[at + 10] = report.inUncross
                 ? IN_UNCROSS
                 : report.removal != null ? FIRST_REMOVAL - report.removal.ordinal() : code(report.detail);
         fields[at + 11] = report.event == Event.ACCEPTED ? report.lockedBase : report.levelPrice;
+        fields[at + 12] = report.rebate;
     }
 
     /** It is of no account and no order, so both are zero. */
@@ -144,7 +151,7 @@ final class ReportBatch {
         out.number(fields[at + 4]).empty();
         columns.price(pair, fields[at + 5]);
         (fields[at + 6] == 0 ? out.empty() : columns.quantity(pair, fields[at + 6]))
-                .empty(8)
+                .empty(allColumns ? 10 : 5)
                 .endRow();
     }
 
@@ -182,6 +189,10 @@ final class ReportBatch {
             columns.amount(pair.paidAsset(side), amount);
         }
         var _ = event == Event.FILL ? columns.history(fields[at + 9]) : out.empty();
+        if (!allColumns) {
+            out.endRow();
+            return;
+        }
         int detail = (int) fields[at + 10];
         out.text(
                 switch (detail) {
@@ -192,10 +203,14 @@ final class ReportBatch {
         long ofQuote = fields[at + 11];
         if (event == Event.ACCEPTED && ofQuote != 0) {
             out.empty();
-            columns.amount(pair.base(), ofQuote).endRow();
+            columns.amount(pair.base(), ofQuote);
         } else {
-            columns.price(pair.id(), ofQuote).empty().endRow();
+            columns.price(pair.id(), ofQuote).empty();
         }
+        var _ = event == Event.FILL && side != null
+                ? columns.amount(pair.paidAsset(side), fields[at + 12])
+                : out.empty();
+        (event == Event.RESTING ? out.number(fields[at + 7]) : out.empty()).endRow();
     }
 
     private static int code(@Nullable Enum<?> value) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Outcome;
 
 /**
@@ -16,9 +17,9 @@ import kestrel.protocol.Outcome;
  */
 final class ReportFilter {
     private static final class Market {
-        /** The file's requests that have had no result yet. */
+        /** The file's requests that have yet to have their last result, and the cascades of stops that they have set off. */
         int waiting;
-        /** Bit {@code i} is set if the file's request took the pair_seq {@code firstSeq + i}. */
+        /** Bit {@code i} is set if the file's request or its cascade took the pair_seq {@code firstSeq + i}. */
         final BitSet ours = new BitSet(0);
 
         long firstSeq = -1;
@@ -47,11 +48,28 @@ final class ReportFilter {
     /** A request that was sent will have no result. */
     void dropped(int pair) {
         markets.get(pair).waiting--;
-        release(markets.get(pair));
+        release(markets.get(pair), true);
+    }
+
+    /** Returns whether a request of the file has set it off. */
+    boolean onCascade(CascadeMark mark) {
+        if (mark.pair() >= markets.size() || !isOurs(markets.get(mark.pair()), mark.pairSeq())) {
+            return false;
+        }
+        Market market = markets.get(mark.pair());
+        market.waiting += mark.isEnd() ? -1 : 1;
+        if (mark.isEnd()) {
+            market.ours.set(
+                    Math.toIntExact(mark.pairSeq() - market.firstSeq),
+                    Math.toIntExact(mark.lastPairSeq() + 1 - market.firstSeq));
+            release(market, true);
+        }
+        return true;
     }
 
     void onReport(Report report) {
-        if (report.event == Event.REVERSAL) {
+        // A stop's next event shows that it has been triggered.
+        if (report.event == Event.REVERSAL || report.event == Event.TRIGGERED) {
             return;
         }
         if (report.pair >= markets.size()) {
@@ -68,25 +86,32 @@ final class ReportFilter {
         Market market = markets.get(report.pair);
         if (report.own || inFile.test(report.account)) {
             out.accept(report);
-        } else if (report.event == Event.FILL ? report.maker : report.outcome == Outcome.FILLED) {
+        } else if ((report.request != null && report.request.isTriggered())
+                || (report.event == Event.FILL ? report.maker : report.outcome == Outcome.FILLED)) {
             market.undecided.add(report.copy());
         }
         if (report.firstResult) {
-            market.waiting--;
             if (market.firstSeq < 0) {
                 market.firstSeq = Math.max(0, report.pairSeq - SLACK);
             }
             market.ours.set(Math.toIntExact(report.pairSeq - market.firstSeq));
         }
-        release(market);
+        boolean isLast = report.own && report.lastResult;
+        market.waiting -= isLast ? 1 : 0;
+        // The mark of a cascade comes only after its request's last result.
+        release(market, !isLast && report.removal == null);
     }
 
-    private void release(Market market) {
+    private static boolean isOurs(Market market, long pairSeq) {
+        long bit = pairSeq - market.firstSeq;
+        return market.firstSeq >= 0 && bit >= 0 && bit < market.ours.length() && market.ours.get((int) bit);
+    }
+
+    private void release(Market market, boolean mayDrop) {
         while (!market.undecided.isEmpty()) {
-            long bit = market.undecided.getFirst().pairSeq - market.firstSeq;
-            if (market.firstSeq >= 0 && bit >= 0 && bit < market.ours.length() && market.ours.get((int) bit)) {
+            if (isOurs(market, market.undecided.getFirst().pairSeq)) {
                 out.accept(market.undecided.removeFirst());
-            } else if (market.waiting == 0) {
+            } else if (mayDrop && market.waiting == 0) {
                 market.undecided.removeFirst();
             } else {
                 return;

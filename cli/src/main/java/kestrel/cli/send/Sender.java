@@ -26,6 +26,7 @@ import kestrel.cluster.Progress;
 import kestrel.platform.Agent;
 import kestrel.platform.Platform;
 import kestrel.protocol.Action;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
@@ -55,6 +56,7 @@ final class Sender implements Agent {
     private final OrderSpool spool;
     private final @Nullable ReportFile reports;
     private final ReportFilter filter;
+    private final LongPredicate inFile;
     private final ClientGroup group;
     private final List<Client> clients = new ArrayList<>();
     private final InFlight inFlight;
@@ -75,7 +77,7 @@ final class Sender implements Agent {
     private final FileTimers timers = new FileTimers();
     private boolean hasRow;
     private int readyClients;
-    /** Requests that have had their first result and not their last. */
+    /** Requests that have had their first result and not their last, and their cascades that have yet to end. */
     private int unfinished;
 
     private FileClock clock;
@@ -101,6 +103,7 @@ final class Sender implements Agent {
         this.plan = plan;
         this.listing = listing;
         this.spool = spool;
+        this.inFile = inFile;
         this.reports = reports;
         inFlight = new InFlight(listing.pairs().stream().mapToInt(Pair::quote).toArray());
         filter = new ReportFilter(listing.pairs().size(), inFile, this::write);
@@ -246,8 +249,16 @@ final class Sender implements Agent {
             eventMicros = clock.micros(eventNanos);
         }
         filter.onReport(report);
+<<<<<<< HEAD
         if (report.event == Event.PULLED) {
             inFlight.onTripped(report.account, report.pair, report.removal == Removal.VALUE_LIMIT);
+=======
+        if (report.event == Event.FILL
+                && report.request != null
+                && report.request.isTriggered()
+                && inFile.test(report.account)) {
+            summary.trades++;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         if (!report.own) {
             return;
@@ -334,6 +345,13 @@ final class Sender implements Agent {
         @Override
         public void onReport(Report report) {
             Sender.this.onReport(report);
+        }
+
+        @Override
+        public void onCascade(CascadeMark mark) {
+            if (filter.onCascade(mark)) {
+                unfinished += mark.isEnd() ? -1 : 1;
+            }
         }
 
         /** Every connection hears each change of phase, and the first to hear it writes it. */

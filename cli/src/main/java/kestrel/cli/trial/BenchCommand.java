@@ -10,7 +10,6 @@ import kestrel.bench.Summary;
 import kestrel.bench.Target;
 import kestrel.bench.door.Door;
 import kestrel.bench.fleet.Fleet;
-import kestrel.bench.workload.Workload;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.RunOptions;
 import kestrel.cli.warm.SenderWarmUp;
@@ -118,8 +117,9 @@ public final class BenchCommand implements Runnable {
             if (dir != null) {
                 throw new CommandException("--write-files uses no cluster, so it cannot go with --dir");
             }
-            if (settings.workload == Workload.AUCTION) {
-                throw new CommandException("--write-files cannot hold an auction, which needs an operator");
+            if (settings.workload.hasSideShow()) {
+                throw new CommandException("--write-files cannot go with --workload " + settings.workload
+                        + ", whose steps wait for each other");
             }
             new TrafficFiles(options.listing(), settings).write(filesFolder, time);
             return;

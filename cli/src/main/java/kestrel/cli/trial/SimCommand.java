@@ -2,11 +2,16 @@ package kestrel.cli.trial;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.protocol.Words;
 import kestrel.simulator.Batch;
+import kestrel.simulator.Feature;
 import kestrel.simulator.PreviousRelease;
 import kestrel.simulator.Result;
 import kestrel.simulator.Run;
@@ -50,6 +55,7 @@ public final class SimCommand implements Runnable {
     @Option(names = "--quotes", description = "Have traders quote ladders too, and set their protection.")
     boolean withQuotes;
 
+<<<<<<< HEAD
     /** It is off so that a seed keeps its story. Use it after a change to quotes or auctions. */
     @Option(
             names = "--everything",
@@ -57,6 +63,26 @@ public final class SimCommand implements Runnable {
                     "Quotes and auctions, with halts and changes of breakers. With --fix, MassQuotes and limits by value.")
     boolean withEverything;
 
+=======
+    /** Off for the same reason (journal/stops.md). Use it after a change to matching or to funds' feedback. */
+    @Option(names = "--stops", description = "Have traders place and move stops too.")
+    boolean withStops;
+
+    /** Off for the same reason (journal/judging-terms.md). Use it after a change to fees, the self-trade rule or the makers' limits. */
+    @Option(
+            names = "--terms",
+            description = "Set fee classes and firms. With --quotes, makers also limit their value across pairs.")
+    boolean withTerms;
+
+    /** Off for the same reason (journal/relisting.md). Use it after a change to how pairs are named or numbered. */
+    @Option(names = "--relist", description = "Relist and delist pairs.")
+    boolean withRelist;
+
+    /**
+     * It finds formats and rules on which two releases disagree, and is off since it needs a second build
+     * (journal/rolling-upgrades.md). Use it before a release.
+     */
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     @Option(
             names = "--upgrade-from",
             paramLabel = "LIB",
@@ -82,10 +108,16 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
+<<<<<<< HEAD
         if (withSites
                 && (machines != 0 || withFix || withAuctions || withQuotes || withEverything || upgradeFrom != null)) {
             throw new CommandException(
                     "--sites does not go with --machines, --fix, --auctions, --quotes, --everything or --upgrade-from");
+=======
+        if (withSites && (machines != 0 || withFix || !features().isEmpty() || upgradeFrom != null)) {
+            throw new CommandException(
+                    "--sites does not go with --machines, --upgrade-from or an option that adds traffic");
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
@@ -94,8 +126,16 @@ public final class SimCommand implements Runnable {
             throw new CommandException(batch.failures().size() + " of " + runs
                     + " runs failed; for a trace, run: kestrel sim --seed "
                     + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
+<<<<<<< HEAD
                     + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "") + (withQuotes ? " --quotes" : "")
                     + (withEverything ? " --everything" : "") + (withSites ? " --sites" : "")
+=======
+                    + (withFix ? " --fix" : "")
+                    + features().stream()
+                            .map(feature -> " --" + Words.of(feature))
+                            .collect(Collectors.joining())
+                    + (withSites ? " --sites" : "")
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
@@ -108,8 +148,8 @@ public final class SimCommand implements Runnable {
     }
 
     private PreviousRelease loadPrevious(Path lib) {
-        if (withFix) {
-            throw new CommandException("--upgrade-from cannot go with --fix");
+        if (withFix || !Set.of(Feature.AUCTIONS).containsAll(features())) {
+            throw new CommandException("--upgrade-from cannot go with --fix, nor with more traffic than --auctions");
         }
         try {
             return PreviousRelease.load(lib);
@@ -118,6 +158,18 @@ public final class SimCommand implements Runnable {
         } catch (IllegalArgumentException e) {
             throw new CommandException(lib + ": " + e.getMessage(), e);
         }
+    }
+
+    private Set<Feature> features() {
+        Set<Feature> features = EnumSet.allOf(Feature.class);
+        features.removeIf(feature -> !switch (feature) {
+            case AUCTIONS -> withAuctions;
+            case QUOTES -> withQuotes;
+            case STOPS -> withStops;
+            case TERMS -> withTerms;
+            case RELIST -> withRelist;
+        });
+        return features;
     }
 
     private Batch runOne() {
@@ -138,6 +190,7 @@ public final class SimCommand implements Runnable {
 
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
         if (previous != null) {
+<<<<<<< HEAD
             return Run.withUpgrade(oneSeed, machines, withAuctions, previous, trace);
         }
         if (withEverything) {
@@ -145,12 +198,16 @@ public final class SimCommand implements Runnable {
         }
         if (withQuotes) {
             return Run.withQuotes(oneSeed, machines, withFix, withAuctions, trace);
+=======
+            return Run.withUpgrade(oneSeed, machines, features(), previous, trace);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
+
         if (withSites) {
             return TwoSites.forSeed(oneSeed, trace);
         }
-        return withAuctions
-                ? Run.withAuctions(oneSeed, machines, withFix, trace)
+        return !features().isEmpty()
+                ? Run.with(features(), oneSeed, machines, withFix, trace)
                 : Run.forSeed(oneSeed, machines, withFix, trace);
     }
 

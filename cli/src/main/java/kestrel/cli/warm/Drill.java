@@ -26,6 +26,7 @@ final class Drill implements Agent {
     private final List<Client> clients = new ArrayList<>();
     private final Inspector inspector;
     private final MixedDay day;
+    private final Upheavals upheavals;
     private final Message message = new Message();
     private final CompletableFuture<?> funded;
     private final long lastOwnAccount;
@@ -44,9 +45,11 @@ final class Drill implements Agent {
                     .accounts(new Accounts(List.of(new Accounts.Slice(1, lastOwnAccount, count, i))));
             clients.add(group.add(options, this::onReport));
         }
+        upheavals = new Upheavals(listing.pairs().getLast(), clients);
         Client first = clients.getFirst();
         funded = first.whenReady()
                 .thenCompose(_ -> first.transfer(day.deposits(), _ -> {}))
+                .thenCompose(_ -> first.transfer(upheavals.deposits(), _ -> {}))
                 .thenRun(() -> doors = script.hasDoors() ? new DoorDrill(platform, folder, listing, first) : null);
     }
 
@@ -73,6 +76,7 @@ final class Drill implements Agent {
     }
 
     private long send(long nowNanos) {
+        upheavals.step(nowNanos);
         startNanos = Math.max(startNanos, nowNanos - MAX_BEHIND_NANOS - day.dueNanos());
         while (startNanos + day.dueNanos() <= nowNanos) {
             day.next(message);

@@ -20,7 +20,8 @@ final class MixedDay {
     private Traffic next;
 
     MixedDay(Listing listing, long rate) {
-        population = new Population(listing, Script.ACCOUNTS, listing.pairs().size());
+        // The last pair is left to the upheavals.
+        population = new Population(listing, Script.ACCOUNTS, listing.pairs().size() - 1);
         add(Workload.READS, rate * 7 / 10);
         add(Workload.LISTING, rate * 2 / 10);
         add(Workload.LAST_UNIT, rate / 10);

@@ -20,7 +20,6 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
-import kestrel.protocol.Words;
 import kestrel.runtime.EventLoop;
 
 /**
@@ -68,7 +67,7 @@ public final class WarmUp {
         ClusterFolder folder = cluster.folder();
         List<String> cast = new ArrayList<>();
         for (ProcessSpec process : processes) {
-            String role = Words.of(process.role()) + "-";
+            String role = process.roleName() + "-";
             cast.add(role + cast.stream().filter(name -> name.startsWith(role)).count());
         }
         Throwaway throwaway;

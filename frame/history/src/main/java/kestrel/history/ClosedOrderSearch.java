@@ -112,7 +112,8 @@ final class ClosedOrderSearch {
                             closed.replace == null || order.total() == 0 ? order.total() : closed.replace.quantity,
                             order.filled(),
                             Objects.requireNonNull(done.outcome),
-                            order.label())
+                            order.label(),
+                            order.stopPrice())
                     .write(out);
             entries.add(new Page.Found(closed.stamp, out));
         }

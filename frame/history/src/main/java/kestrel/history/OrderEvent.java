@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class OrderEvent {
     public enum Kind {
         ACCEPTED,
+        WAITING,
+        TRIGGERED,
         RESTING,
         FILL,
         DONE
@@ -26,16 +28,20 @@ public final class OrderEvent {
     public @Nullable Side side;
     /** The one that is accepted, or a replace that has been applied. */
     public @Nullable Request request;
-    /** Of what rests, or of the fill. */
+    /** Of the request, of what rests or waits, or of the fill. */
     public long price;
 
     public long quantity;
     /** Zero unless the order is a level of a quote, whose id it then bears. */
     public long levelPrice;
 
+    /** Of what rests. */
+    public long publicId;
+
     public long tradeSeq;
     public boolean maker;
     public long fee;
+    public long rebate;
     public @Nullable Outcome outcome;
     public @Nullable Detail detail;
 

@@ -89,11 +89,21 @@ public final class OrderEvents {
     }
 
     private void accepted(Request request) {
+<<<<<<< HEAD
         // A removal that finds its order gone takes no number. That of a ladder has an id which no client knows.
         boolean isRemoval = request.action == Action.REMOVE;
         if (!(isRemoval && result.pairSeq == 0) && wantsRequest(request)) {
             long id = isRemoval ? Math.max(0, request.clientOrderId) : request.clientOrderId;
             OrderEvent event = add(OrderEvent.Kind.ACCEPTED, request.account, id);
+=======
+        if (wantsRequest(request)) {
+            OrderEvent event = add(
+                    request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED,
+                    request.account,
+                    request.clientOrderId);
+            event.price = request.price;
+            event.quantity = request.quantity;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             event.request = new Request().copyFrom(request);
             event.isOfOrder = request.action == Action.NEW;
             event.side = event.isOfOrder || request.action == Action.REPLACE ? request.side : null;
@@ -103,10 +113,14 @@ public final class OrderEvents {
 
     private void resting(Request request) {
         if (filter.wants(result.account, result.clientOrderId)) {
-            OrderEvent event = add(OrderEvent.Kind.RESTING, result.account, result.clientOrderId);
+            OrderEvent event = add(
+                    result.waits() ? OrderEvent.Kind.WAITING : OrderEvent.Kind.RESTING,
+                    result.account,
+                    result.clientOrderId);
             event.side = result.side;
             event.price = request.price;
             event.quantity = result.quantity;
+            event.publicId = result.waits() ? 0 : result.publicId;
             event.order =
                     state(result.states.requester, request.price, request.quantity, request.quantity - result.quantity);
         }
@@ -130,6 +144,7 @@ public final class OrderEvents {
             event.levelPrice = maker ? trade.makerPrice() : taker.price;
         }
         event.fee = maker ? trade.makerFee : trade.takerFee;
+        event.rebate = maker ? trade.rebate : 0;
         event.order = maker ? result.states.maker : result.states.requester;
         if (trade.totals.areKnown()) {
             event.order = maker
@@ -177,6 +192,7 @@ public final class OrderEvents {
                 event.price = level.price;
                 event.quantity = level.open();
                 event.outcome = level.outcome;
+                event.publicId = level.outcome == null ? level.publicId(change.pairSeq) : 0;
                 event.order = level.state();
             }
         }

@@ -5,6 +5,7 @@ import java.util.function.LongConsumer;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.state.ChunkPool;
 import kestrel.state.Memory;
 import kestrel.state.StateMachine;
 
@@ -63,6 +64,7 @@ public final class SnapshotFile {
             M machine = factory.apply(memory);
             long expectedBytes = memory.expectedBytes(Decoder.of(small));
             expecting.accept(expectedBytes);
+            ChunkPool.expect(expectedBytes);
             new PageLoader(file, memory).load(expectedBytes);
             Decoder rest = Decoder.of(small);
             memory.finishLoad(rest);

@@ -128,7 +128,7 @@ final class ArchiveCopier {
 
     long step(long nowNanos, Log log) {
         if (!busy && nowNanos >= dueAt) {
-            dueAt = Upkeep.nextTick(nowNanos);
+            dueAt = host.nextTick(nowNanos);
             doubtIfNewlyClaimed();
             // A ledger that is still being filled in could be sent entries that it is about to replace.
             copyNext(log, !isLedger || store.hasWholeLog() ? plan(log, copiedUpTo(nowNanos, log)) : null);

@@ -343,7 +343,9 @@ final class ArchiveScrubber {
             }
             finishPass(nowNanos);
             dueAt = Upkeep.nextTick(nowNanos);
-            retryLoss(policy, end);
+            if (!losses.isEmpty()) {
+                retryLoss(policy, end);
+            }
             return;
         }
         passStartedAt = passStartedAt < 0 ? nowNanos : passStartedAt;

@@ -54,7 +54,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private boolean retired;
     private List<String> consumers;
     private @Nullable Run run;
-    private long furthest;
 
     public DerivedService(
             Host host, Wiring wiring, int index, Function<Memory, DerivedMachine> machines, @Nullable Archive archive) {
@@ -113,11 +112,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return run == null || run.halt == null ? 0 : run.halt.stamp;
     }
 
-    /** The furthest that it has taken its log in this process. A log that is opened again may be shorter. */
-    public long furthest() {
-        return furthest;
-    }
-
     /** For a retired twin whose successors are whole. */
     public void delete() {
         host.remove(name);
@@ -140,13 +134,32 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         return piece != null && (piece.inputBytes() > 0 || appliedBytes() - before >= inputBytes) ? nowNanos : deadline;
     }
 
+    /** As {@link #step}, but the crew applies the input, and a later turn publishes the output. */
+    public long stepWith(Crew crew, long nowNanos, long inputBytes) {
+        if (run != null && run.piece.isLent()) {
+            return IDLE;
+        }
+        // This comes first, since only a machine that has no input waiting can start a snapshot.
+        long deadline = tend(nowNanos);
+        Piece piece = nextPiece(inputBytes);
+        if (piece != null) {
+            crew.add(piece);
+        }
+        return deadline;
+    }
+
+    /** See {@link Piece#lastWork}. It has no bound while a crew has the machine. */
+    public long lastWork() {
+        return run == null ? 0 : run.piece.isLent() ? Integer.MAX_VALUE : run.piece.lastWork();
+    }
+
     /** About this much input for any thread to apply, or null if there is none. {@link #tend} publishes the output. */
-    public @Nullable Piece nextPiece(long inputBytes) {
+    private @Nullable Piece nextPiece(long inputBytes) {
         return run == null || run.piece.isLent() ? null : run.nextPiece(inputBytes);
     }
 
     /** All of a turn's work but applying. */
-    public long tend(long nowNanos) {
+    private long tend(long nowNanos) {
         if (store.needsSnapshot() && store.isInDoubt()) {
             deadEnd.onDoubt();
         } else if (store.needsSnapshot()) {
@@ -439,7 +452,6 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void publish() {
             piece.moveOutputTo(output, noteTrades);
-            furthest = Math.max(furthest, log.end());
             Piece.Failure failure = piece.failure();
             if (failure == null) {
                 watermark = Math.max(watermark, piece.inputBytes() == 0 ? takenWatermark : piece.appliedStamp());

@@ -40,6 +40,7 @@ public final class Host {
     private static final int LOADERS = 4;
     private static final int MOST_SCRUB_HURRY = 16;
     private static final int URGENT_SCRUB_SECONDS = 5;
+    private static final long CHORE_GAP_NANOS = 200_000;
 
     private final Mesh mesh;
     private final Folder data;
@@ -66,6 +67,7 @@ public final class Host {
     final SnapshotWriter snapshotWriter;
     final SequencedSet<SnapshotSchedule> snapshotQueue = new LinkedHashSet<>();
     private @Nullable Worker archiveWorker;
+    private long lastTickAt;
     private long watchArchiveAt;
     private boolean lookingForMount;
     private int loads;
@@ -232,6 +234,15 @@ public final class Host {
         long deadline = streamServer.step(nowNanos);
         mesh.flush();
         return deadline;
+    }
+
+    /**
+     * When a chore that has just been done is next due. A process that sleeps does all of them in one waking. One that polls spreads
+     * them out, since those of some dozen logs together would hold up a batch for half a millisecond.
+     */
+    public long nextTick(long nowNanos) {
+        lastTickAt = Math.max(Upkeep.nextTick(nowNanos), platform().polls() ? lastTickAt + CHORE_GAP_NANOS : 0);
+        return lastTickAt;
     }
 
     /** The turn's least urgent work. */

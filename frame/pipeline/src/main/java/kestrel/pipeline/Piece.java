@@ -1,7 +1,6 @@
 package kestrel.pipeline;
 
 import kestrel.pipeline.stream.Merge;
-import kestrel.platform.Partner;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.TradeExtract;
@@ -10,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A derived machine's next entries of input, and then their output. Both are copies, so any thread may {@link #apply} it.
- * While a partner has it, the process's thread touches neither the piece nor the machine.
+ * While a crew has it, the process's thread touches neither the piece nor the machine.
  */
 public final class Piece implements Merge.Sink {
-    /** A few bytes of input can cause any amount of work, so the rest waits once there is this much output. */
-    private static final int OUTPUT_BYTES = 256 * 1024;
+    /** A few bytes of input can cause any amount of work, so the rest waits after this much. */
+    private static final int MOST_WORK = 128 * 1024;
+
+    private static final int BYTES_PER_ORDER_SEEN = 4;
+
+    /** The output of some 400 requests, which take several times as long as waking a thread. */
+    public static final int MUCH_WORK = 8 * 1024;
 
     /** The machine threw, and its state is not to be trusted. */
     record Failure(long stamp, RuntimeException cause) {}
@@ -33,8 +37,9 @@ public final class Piece implements Merge.Sink {
     private int appliedBytes;
     private long appliedStamp;
     private @Nullable Failure failure;
-    private @Nullable Partner holder;
-    private long ticket;
+    private long lastWork;
+    /** Clearing it is the last that a crew does with the piece, and shows the process's thread all that came before. */
+    private volatile @Nullable Crew holder;
 
     Piece(DerivedMachine machine) {
         this.machine = machine;
@@ -46,21 +51,29 @@ public final class Piece implements Merge.Sink {
     }
 
     /** What waits to be applied. */
-    public int inputBytes() {
+    int inputBytes() {
         return input.size() - appliedBytes;
     }
 
-    /** Applies all the entries of each stamp, until none is left or there is much output. */
-    public void apply() {
+    /**
+     * Applies all the entries of each stamp, until none is left or much has been done. The process's own thread also stops
+     * after an entry that was {@link #MUCH_WORK} by itself, since the next may be too.
+     */
+    void apply() {
         reader.wrap(input.array(), appliedBytes, inputBytes());
+        boolean enough = false;
+        lastWork = 0;
         while (reader.hasRemaining() && failure == null) {
             long stamp = reader.i64();
-            if (stamp != appliedStamp && output.size() >= OUTPUT_BYTES) {
+            if (stamp != appliedStamp && enough) {
                 break;
             }
             appliedStamp = stamp;
             applyEntry(reader.count(), stamp, reader.blob(entry));
             appliedBytes = reader.offset();
+            long work = Math.max(results.size(), machine.lastCost() * BYTES_PER_ORDER_SEEN);
+            lastWork += work;
+            enough |= lastWork >= MOST_WORK || (work >= MUCH_WORK && !isLent());
         }
         machine.finishRun();
         if (inputBytes() == 0 || failure != null) {
@@ -69,23 +82,28 @@ public final class Piece implements Merge.Sink {
         }
     }
 
-    /** Says which of a partner's tasks applies it. */
-    public void lendTo(Partner partner, long task) {
-        holder = partner;
-        ticket = task;
+    /** How long {@link #apply} last took, in bytes of ordinary output. */
+    long lastWork() {
+        return lastWork;
+    }
+
+    void lendTo(Crew crew) {
+        holder = crew;
+    }
+
+    void giveBack() {
+        holder = null;
     }
 
     boolean isLent() {
-        if (holder != null && holder.hasEnded(ticket)) {
-            holder = null;
-        }
         return holder != null;
     }
 
-    /** Blocks until no partner has it. */
+    /** Blocks until no crew has it. */
     void takeBack() {
-        if (holder != null && !holder.hasEnded(ticket)) {
-            holder.drain();
+        Crew crew = holder;
+        if (crew != null) {
+            crew.recall();
         }
     }
 

@@ -275,7 +275,7 @@ public final class Store<M extends StateMachine> {
             taker.keepIfSettled(settled(), log, snapshots, scrubber);
         }
         if (nowNanos >= tickAt) {
-            tickAt = Upkeep.nextTick(nowNanos);
+            tickAt = host.nextTick(nowNanos);
             taker.startIfDue(nowNanos, snapshots);
             retention.tick(nowNanos, log, fallbackEnd());
             trim(log);
@@ -776,7 +776,7 @@ public final class Store<M extends StateMachine> {
     /** The end of the log is read into memory at the same time. */
     private void expectState(long bytes) {
         host.garbage.beforeLoad(bytes);
-        host.platform().expectMemory(bytes + Math.min(options.cacheBytes(), bytes / 4));
+        host.platform().expectMemory(Math.min(options.cacheBytes(), bytes / 4));
     }
 
     private void onRecovered(Opened<M> opened) {

@@ -16,6 +16,7 @@ class PieceTest {
     private final List<Long> applied = new ArrayList<>();
     private final List<String> published = new ArrayList<>();
     private final Piece piece = new Piece(new Amplifier());
+    private long cost;
 
     @Test
     void outputKeepsItsStampsAndOrderAndLeavesOutWhatIsEmpty() {
@@ -44,6 +45,18 @@ class PieceTest {
         assertThat(applied).containsExactly(1L, 1L, 2L);
         assertThat(published).endsWith("2:9");
         assertThat(piece.inputBytes()).isZero();
+    }
+
+    @Test
+    void soDoesALongSearchThatWritesNothing() {
+        cost = 5000;
+        add(1, 0);
+        add(2, 0);
+
+        applyAndPublish();
+
+        assertThat(applied).containsExactly(1L);
+        assertThat(piece.lastWork()).isGreaterThan(Piece.MUCH_WORK);
     }
 
     @Test
@@ -80,6 +93,11 @@ class PieceTest {
                 throw new ArithmeticException();
             }
             out.reserve(bytes);
+        }
+
+        @Override
+        public long lastCost() {
+            return cost;
         }
 
         @Override

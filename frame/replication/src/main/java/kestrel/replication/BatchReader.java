@@ -133,6 +133,11 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return begunHistory;
     }
 
+    @Override
+    public boolean beginsHistory() {
+        return begunHistory != History.UNKNOWN;
+    }
+
     long epoch() {
         return epoch;
     }

@@ -48,11 +48,11 @@ public final class BatchWriter {
      * Makes this the partition's last batch for the lanes. Its place is kept as a cursor after those of the feedback, so that every
      * snapshot has it.
      */
-    BatchWriter handOver(int mergedPartitions, Cursor start) {
-        for (Encoder slice : slices) {
-            new SliceWriter(slice).handOver(mergedPartitions);
+    BatchWriter handOver(int lanes, int mergedPartitions, Cursor start) {
+        for (int lane = 0; lane < lanes; lane++) {
+            new SliceWriter(slices[lane]).handOver(mergedPartitions);
         }
-        cursor(slices.length, start.position(), start.chain());
+        cursor(lanes, start.position(), start.chain());
         return this;
     }
 

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import kestrel.log.Cursor;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
+import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.replication.watch.HeapCensus;
@@ -40,9 +40,14 @@ final class Decider implements LeaderContext {
     private final Leadership leadership;
     private Round round;
     private final int partition;
+    /** The slice after these is for the order log itself. */
+    private final int lanes;
+
     private long receiptStamp;
-    private boolean sealRequested;
-    private boolean watermarkRequested = true;
+    /** No batch before this has the latest answer to an absence. */
+    private long backStamp;
+
+    private boolean sealRequested = true;
 
     /** {@code first} only says how things stand. */
     Decider(
@@ -62,7 +67,11 @@ final class Decider implements LeaderContext {
 
         round = first;
         var listing = Objects.requireNonNull(machine.venue()).listing();
-        batch = new BatchWriter(listing.lanes());
+        lanes = listing.lanes();
+        batch = new BatchWriter(lanes + 1);
+        if (first.receipt != null) {
+            Absences.clear(partition, SliceWriter.forOrderLog(batch.slice(lanes)));
+        }
         results = new ReportCursor(listing.shards());
         for (int shard = 0; shard < listing.shards(); shard++) {
             var taken = state.feedback.cursor(shard);
@@ -85,6 +94,7 @@ final class Decider implements LeaderContext {
         if (round.receipt != null && round.receipt.stamp() != receiptStamp) {
             receiptStamp = round.receipt.stamp();
             leadership.onOrdered();
+            answerAbsence(round.receipt);
         }
         round.leftWork = round.works && leadership.work(round.nowNanos);
         round.fruitlessBytes = batch.body.size() - batch.sliceBytes() - fruitlessBefore;
@@ -93,7 +103,7 @@ final class Decider implements LeaderContext {
         }
         round.venue = machine.venue();
         int awaitedBytes = batch.sliceBytes() + replies.size();
-        round.openIsAwaited = awaitedBytes > 0 || sealRequested || watermarkRequested;
+        round.openIsAwaited = awaitedBytes > 0 || sealRequested;
         round.openBytes = awaitedBytes + batch.body.size();
     }
 
@@ -105,7 +115,7 @@ final class Decider implements LeaderContext {
 
     /** See {@link BatchWriter#handOver}. */
     void handOver(int mergedPartitions, Cursor start) {
-        batch.handOver(mergedPartitions, start);
+        batch.handOver(lanes, mergedPartitions, start);
     }
 
     @Override
@@ -131,11 +141,6 @@ final class Decider implements LeaderContext {
     @Override
     public void requestSeal() {
         sealRequested = true;
-    }
-
-    @Override
-    public void requestWatermark() {
-        watermarkRequested = true;
     }
 
     @Override
@@ -174,6 +179,13 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public void guard(int owner, int timer, long account, long timeoutMillis) {
+        if (round.receipt != null) {
+            Absences.guard(owner, timer, account, timeoutMillis, SliceWriter.forOrderLog(batch.slice(lanes)));
+        }
+    }
+
+    @Override
     public ReportCursor resultsCursor() {
         return results.copy();
     }
@@ -186,11 +198,6 @@ final class Decider implements LeaderContext {
     @Override
     public boolean isShardLive(int shard) {
         return round.liveShards.get(shard);
-    }
-
-    @Override
-    public boolean isMatchingStalled() {
-        return round.matchingStalled && round.receipt == null;
     }
 
     @Override
@@ -234,6 +241,16 @@ final class Decider implements LeaderContext {
         return round.hurried || round.congestedOrigins.get(origin) || replies.size() > Replies.CONGESTED_BYTES;
     }
 
+    private void answerAbsence(OrderReceipt receipt) {
+        long millis =
+                laneStamp(backStamp) == NOT_ORDERED ? 0 : receipt.awayMillis().get(partition);
+        if (millis > 0) {
+            leadership.onAbsence(millis);
+            Absences.back(partition, millis, SliceWriter.forOrderLog(batch.slice(lanes)));
+            backStamp = round.stampFloor + 1;
+        }
+    }
+
     private void take(Round.Input input) {
         switch (input) {
             case MESSAGE -> leadership.onMessage(inputs.count(), inputs.blob(bytes));
@@ -246,18 +263,15 @@ final class Decider implements LeaderContext {
                 results.advance(shard, inputs.i64(), inputs.i32());
                 leadership.onShardProgress(shard, watermark);
             }
-            case TOLD_RESULTS -> leadership.onToldResults(inputs.i64(), BitSet.valueOf(inputs.blob()));
             case CURSOR -> batch.cursor(inputs.count(), inputs.varint(), inputs.i32());
         }
     }
 
     private void seal() {
         leadership.seal(round.stamp);
-        round.needsWatermark = watermarkRequested || batch.sliceBytes() > 0;
         batch.moveTo(round.batch.clear());
         round.replies.clear().raw(replies);
         replies.clear();
         sealRequested = false;
-        watermarkRequested = false;
     }
 }

@@ -99,15 +99,6 @@ final class Feedback {
         hurriedUntil = commitStamp + Stamp.at(HURRY_MICROS);
     }
 
-    int shards() {
-        return ledger;
-    }
-
-    /** Whether the machine has been given the shard's log up to both a position and a stamp. */
-    boolean hasTaken(int shard, long position, long stamp) {
-        return streams[shard].position() >= position && watermarks[shard] >= stamp;
-    }
-
     /** The latest stamp at the head of any stream. That entry is not due until the partition has committed as late a one. */
     long waitingStamp() {
         long latest = 0;

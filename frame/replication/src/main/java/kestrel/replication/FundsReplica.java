@@ -13,7 +13,6 @@ import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
-import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -30,11 +29,9 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.PromotionNotice;
-import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
-import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.OldCluster;
 import kestrel.replication.watch.PinKeeper;
@@ -46,21 +43,23 @@ import org.jspecify.annotations.Nullable;
 /** One member of a funds partition. Its leader decides requests, and the first partition's also changes the venue. */
 public final class FundsReplica extends Replica {
     private final VenueClock clock;
-    private final LaneReaders laneReaders;
     private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
     private final PinKeeper pins;
     private final OldCluster oldCluster;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
-    private final SitePlanner sitePlanner;
+    private final VenueEcho drainEcho;
     private final @Nullable PromotionNotice promotionNotice;
 
+<<<<<<< HEAD
     /** Null unless its site is a standby that has not been promoted. */
     private @Nullable StandbyMember standby;
 
     private long movesAsStandby;
 
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
 
@@ -84,20 +83,29 @@ public final class FundsReplica extends Replica {
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
+<<<<<<< HEAD
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
                 group::skewMicros);
         laneReaders = new LaneReaders(host.mesh());
+=======
+                () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
         this.oldCluster = oldCluster;
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
+<<<<<<< HEAD
         sitePlanner = new SitePlanner(group, lease, pairNotes);
         standby = site.standby() == null || partition > 0
                 ? null
                 : new StandbyMember(group, site, store, census, new StandbyFrame(this));
         SiteSpec.Standby follower = standby == null ? null : site.standby();
+=======
+        drainEcho = new VenueEcho(partition, leaders);
+        SiteSpec.Standby follower = partition == 0 ? site.standby() : null;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         promotionNotice = follower == null ? null : new PromotionNotice(group, follower);
         serveSites(host.mesh());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
@@ -147,15 +155,13 @@ public final class FundsReplica extends Replica {
             publisher.publish(state, visible());
             announcer.announceVenue();
             sequencer.step(nowNanos, lease.copied());
-            sitePlanner.onCommit(led.commit());
         }
         return false;
     }
 
     @Override
     public long work(long nowNanos) {
-        laneReaders.onShown(watermark());
-        long deadline = Math.min(super.work(nowNanos), standby == null ? Agent.IDLE : standby.flush(nowNanos));
+        long deadline = super.work(nowNanos);
         return newcomer != null && newcomer.isAtFork(log, state) ? nowNanos : deadline;
     }
 
@@ -178,10 +184,7 @@ public final class FundsReplica extends Replica {
             promotionNotice.step(nowNanos);
         }
         tendSplit(nowNanos);
-        if (sequencer != null && owesHandover(Objects.requireNonNull(state))) {
-            stopLeading();
-            announcer.update(group.term(), false, census.isShortOfDisk());
-        } else if (sequencer != null) {
+        if (sequencer != null) {
             reconfigure(sequencer, nowNanos);
         }
     }
@@ -191,7 +194,6 @@ public final class FundsReplica extends Replica {
         if (sequencer != null) {
             sequencer.close();
             sequencer = null;
-            sitePlanner.onLeadLost();
         }
     }
 
@@ -222,25 +224,23 @@ public final class FundsReplica extends Replica {
     }
 
     @Override
-    boolean holdsAllItTold() {
-        return standby != null ? standby.isLive() : super.holdsAllItTold();
+    void causeEntryAfter(long stamp) {
+        Objects.requireNonNull(sequencer).passStamp(stamp);
     }
 
     @Override
-    boolean hasJoined() {
-        return newcomer == null && standby == null;
+    boolean isFormed() {
+        return newcomer == null;
     }
 
     @Override
     public boolean isReady() {
-        return newcomer != null ? newcomer.isLive() : super.isReady();
+        return isNewcomer() ? Objects.requireNonNull(newcomer).isLive() : super.isReady();
     }
 
     @Override
     public String waitsFor() {
-        if (standby != null) {
-            return standby.waitsFor();
-        }
+
         return consensus.leader() != null && state != null && state.venue() != null && owesHandover(state)
                 ? "the order log has no leader; start "
                         + String.join(", ", group.host.mesh().spec().members(ClusterSpec.ORDER))
@@ -249,7 +249,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     public boolean isLive() {
-        return standby != null ? standby.isLive() : newcomer != null ? newcomer.isReady() : super.isLive();
+        return isNewcomer() ? Objects.requireNonNull(newcomer).isReady() : super.isLive();
     }
 
     @Override
@@ -285,7 +285,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     public @Nullable ArchiveScope archiveScope() {
-        if (newcomer != null) {
+        if (isNewcomer()) {
             return ArchiveScope.NOTHING;
         }
         return consumers() == null ? null : archiveScope;
@@ -293,7 +293,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     public @Nullable List<String> consumers() {
-        if (newcomer != null) {
+        if (isNewcomer()) {
             return List.of();
         }
         Venue venue = leaders.venue();
@@ -306,11 +306,6 @@ public final class FundsReplica extends Replica {
     }
 
     @Override
-    public void onLaneReader(Link link) {
-        laneReaders.add(link);
-    }
-
-    @Override
     public void onConsumerAt(long position) {
         if (sequencer != null) {
             sequencer.onConsumerAt(position);
@@ -319,14 +314,12 @@ public final class FundsReplica extends Replica {
 
     @Override
     boolean tryToJoin() {
-        Newcomer.Outcome outcome = standby != null
-                ? follow(standby)
-                : Objects.requireNonNull(newcomer).step(log, state);
+        Newcomer.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
         if (outcome == Newcomer.Outcome.WAITS) {
             return false;
         }
         newcomer = null;
-        standby = null;
+
         if (log != null) {
             consensus.open(log);
         }
@@ -336,6 +329,7 @@ public final class FundsReplica extends Replica {
         return true;
     }
 
+<<<<<<< HEAD
     private Newcomer.Outcome follow(StandbyMember member) {
         if (movesAsStandby != group.ownMoves()) {
             // Only a live site that still commits shows that nobody has voted under its name.
@@ -346,6 +340,10 @@ public final class FundsReplica extends Replica {
             return Newcomer.Outcome.WAITS;
         }
         return member.hasCaughtUp() ? Newcomer.Outcome.FOUNDS : Newcomer.Outcome.RECOVERS;
+=======
+    private boolean isNewcomer() {
+        return newcomer != null && standby == null;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private void serveSites(Mesh mesh) {
@@ -362,14 +360,6 @@ public final class FundsReplica extends Replica {
                 standby.onRequest(SiteRequest.read(question), tell);
             } else {
                 sitePlanner.onRequest(SiteRequest.read(question), sequencer == null ? null : sequencer.venue(), tell);
-            }
-        });
-        mesh.onCall(MessageType.ASK_COMMIT, (_, answer) -> {
-            if (sequencer == null || log == null) {
-                answer.accept(new Encoder(0));
-            } else {
-                sitePlanner.onAskCommit(log.log.end(), answer);
-                sequencer.passStamp(log.lastStamp() + 1);
             }
         });
     }
@@ -391,23 +381,60 @@ public final class FundsReplica extends Replica {
     }
 
     private void beginToLead(Leader leader, ReplicatedLog led) {
-        Venue logged = Objects.requireNonNull(Objects.requireNonNull(state).venue());
-        if (!site.runs(logged)) {
-            // In a leadership of its own, since that one is wired to the other site's processes.
-            Sequencer once = newSequencer();
-            once.configure(site.takeOver(
-                    logged,
-                    led.lastStamp(),
-                    clock.micros(),
-                    group.host.platform().random()));
-            once.close();
-            group.note("takes the venue over from the other site");
-        } else if (logged.sites().stage() != Sites.Stage.HANDED_OVER) {
+        AppliedState applied = Objects.requireNonNull(state);
+        Venue logged = Objects.requireNonNull(applied.venue());
+        Venue heard = leaders.venue();
+        Venue latest = heard != null && heard.version() > logged.version() ? heard : logged;
+        if (site.runs(logged) && !isStoppedBy(logged)) {
             sequencer = newSequencer();
-        } else if (leader.needsEntry()) {
-            // An earlier leader's hand-over commits only with an entry of this term.
-            append(new BatchWriter(0), leader, led);
+            return;
         }
+        Cursor handover = applied.handover();
+        if (handover != null) {
+            orderWatch.ask(group.term(), handover, led.commit());
+        }
+        if (!site.runs(logged) && group.partition == 0) {
+            takeOver(
+                    logged,
+                    led,
+                    handover == null ? new OrderReceipt(0, List.of(led.lastStamp()), List.of()) : orderWatch.receipt());
+        } else if (site.runs(latest) && !isStoppedBy(latest)) {
+            logAlone(latest, leaders.venueStamp());
+        } else if (site.runs(logged) && leader.needsEntry()) {
+            // An earlier leader's last entry commits only with one of this term.
+            append(new BatchWriter(0), leader, led);
+        } else if (site.runs(logged) && isOrdered(led.lastStamp())) {
+            drainEcho.step(logged.version(), led.log.end(), led.commit());
+        }
+    }
+
+    /** No partition logs anything before this, so the receipt shows where the other site's entries end. */
+    private void takeOver(Venue logged, ReplicatedLog led, OrderReceipt cut) {
+        if (!cut.batchStamps().isEmpty()) {
+            long lastStamp = Math.max(led.lastStamp(), cut.stamp());
+            logAlone(
+                    site.takeOver(
+                            logged,
+                            lastStamp,
+                            cut.batchStamps(),
+                            clock.micros(),
+                            group.host.platform().random()),
+                    Stamp.at(Stamp.micros(lastStamp) + 1));
+            group.note("takes the venue over from the other site");
+        }
+    }
+
+    /** In a leadership of its own, which decides nothing else, and may be wired to another site's processes. */
+    private void logAlone(Venue next, long afterStamp) {
+        Sequencer once = newSequencer();
+        once.passStamp(afterStamp);
+        once.configure(next);
+        once.close();
+    }
+
+    private boolean isStoppedBy(Venue venue) {
+        Sites.Stage stage = venue.sites().stage();
+        return stage == Sites.Stage.HANDED_OVER || (stage == Sites.Stage.DRAINING && group.partition > 0);
     }
 
     private void tendSplit(long nowNanos) {
@@ -421,9 +448,8 @@ public final class FundsReplica extends Replica {
                 store.ensureSnapshot(header -> Stamp.partition(header.stamp()) == group.partition);
             }
             // A partition that cannot divide yet would hold up every later venue.
-            boolean canDivide = sequencer != null
-                    && sequencer.isPastSplit()
-                    && (!group.host.mesh().spec().hasOrderLog() || leaders.leader(ClusterSpec.ORDER) != null);
+            boolean canDivide =
+                    sequencer != null && sequencer.isPastSplit() && leaders.leader(ClusterSpec.ORDER) != null;
             splitSteps.report(split, isLive() && (newcomer != null || canDivide));
         } else {
             boolean divided = sequencer != null
@@ -441,7 +467,7 @@ public final class FundsReplica extends Replica {
         Venue current = leading.venue();
         Venue next = group.partition == 0 ? planner.plan(current, nowNanos) : leaders.venue();
         if (next == null && group.partition == 0 && admitted) {
-            next = sitePlanner.plan(current, nowNanos);
+            next = sitePlanner.plan(current, leaders.takenVersions(), nowNanos);
         }
         if (next == null || next.version() <= current.version()) {
             return;
@@ -454,7 +480,7 @@ public final class FundsReplica extends Replica {
         if (next.ownership().partitions() == current.ownership().partitions()) {
             leading.passStamp(leaders.venueStamp());
             leading.configure(next);
-            if (next.sites().stage() == Sites.Stage.HANDED_OVER) {
+            if (isStoppedBy(next)) {
                 stopLeading();
             }
         } else if (leading.isPastSplit()) {
@@ -470,8 +496,7 @@ public final class FundsReplica extends Replica {
         stopLeading();
         Sequencer once = newSequencer();
         once.passStamp(leaders.venueStamp());
-        if (Objects.requireNonNull(state).handover() == null
-                && group.host.mesh().spec().hasOrderLog()) {
+        if (Objects.requireNonNull(state).handover() == null) {
             once.handOver();
         }
         once.configure(next);
@@ -501,8 +526,7 @@ public final class FundsReplica extends Replica {
 
     private boolean owesHandover(AppliedState applied) {
         return applied.handover() == null
-                && Objects.requireNonNull(applied.venue()).ownership().partitions() > 1
-                && group.host.mesh().spec().hasOrderLog();
+                && Objects.requireNonNull(applied.venue()).ownership().partitions() > 1;
     }
 
     /** An entry of its own, which the member applies as a follower would before it decides anything. */
@@ -512,6 +536,7 @@ public final class FundsReplica extends Replica {
         boolean knowsFork = split != null && (split.from() == group.partition || split.partition() == group.partition);
         BatchWriter entry = new BatchWriter(venue.listing().lanes())
                 .handOver(
+                        venue.listing().lanes(),
                         (knowsFork ? venue.ownership() : venue.listing()).partitions(),
                         new Cursor(led.log.end(), led.log.endChain()));
         append(entry, leader, led);
@@ -530,7 +555,6 @@ public final class FundsReplica extends Replica {
                 Objects.requireNonNull(state),
                 census,
                 oldCluster,
-                laneReaders,
                 orderWatch,
                 leaders,
                 clock);

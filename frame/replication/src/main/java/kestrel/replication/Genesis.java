@@ -51,9 +51,6 @@ public final class Genesis implements LeaderContext {
     public void requestSeal() {}
 
     @Override
-    public void requestWatermark() {}
-
-    @Override
     public long micros() {
         throw Invariant.broken("a new log holds no request");
     }

@@ -50,15 +50,20 @@ public final class Learner {
      * @param isLast whether an entry, given by its payload, is the last to be copied
      */
     public void copy(long appliedPosition, Predicate<Decoder> isLast) {
-        append(appliedPosition, isLast);
+        append(appliedPosition, entry -> {
+            hasLast = isLast.test(entry);
+            return true;
+        });
         log.commitAll();
     }
 
-    /** As {@link #copy}, for an owner that decides itself what is committed. */
-    public void append(long appliedPosition, Predicate<Decoder> isLast) {
+    /** As {@link #copy}, for an owner that decides itself what is committed. It waits at an entry that is not admitted. */
+    public void append(long appliedPosition, Predicate<Decoder> admits) {
         while (!hasLast && source.hasNext() && log.log.end() - appliedPosition < MOST_UNAPPLIED_BYTES) {
             Decoder entry = source.entry();
-            hasLast = isLast.test(view.wrap(entry.array(), entry.offset(), entry.remaining()));
+            if (!admits.test(view.wrap(entry.array(), entry.offset(), entry.remaining()))) {
+                break;
+            }
             log.append(source.stamp(), entry);
             source.advance();
         }

@@ -70,6 +70,21 @@ public final class OfflineLog {
                 Newcomer.firstEntry(state.capture().header().epoch()));
     }
 
+    /** As {@link #beginHistory}, for an order log. Its members then order the batches that it lacks. */
+    public void beginOrderHistory(long afterStamp, long history) {
+        if (log.end() == 0) {
+            log.append(OrderMachine.FIRST_STAMP, new Decoder().wrap(OrderMachine.firstEntry()));
+            catchUp();
+        }
+        long epoch =
+                Membership.ALL.epoch(Membership.term(state.capture().header().epoch()) + 1);
+        long stamp = Stamp.next(Math.max(afterStamp, state.stamp()), 0, 0);
+        log.append(
+                stamp,
+                new Decoder().wrap(new BatchWriter(0).beginHistory(history).finish(epoch, 0)));
+        log.append(Stamp.next(stamp, 0, 0), new Decoder().wrap(new BatchWriter(0).finish(epoch, 0)));
+    }
+
     /**
      * Logs what {@code decide} does as the leader of a new term in which all members count, and then the removal of every
      * open order. An empty entry follows, which tells a member that starts on this log that all before it has committed.

@@ -1,6 +1,7 @@
 package kestrel.replication;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -17,13 +18,16 @@ import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the order log knows of its <em>sources</em>, the partitions: the stamp of each one's last batch. The frame keeps their
- * cursors, as it does a partition's feedback. An entry's body has a source and a stamp for each that it moves.
+ * What the order log knows of its <em>sources</em>, the partitions: the stamp of each one's last batch, and its {@link Absences}. The frame keeps their
+ * cursors, as it does a partition's feedback.
  */
 public final class OrderMachine implements ReplicatedMachine {
     static final long FIRST_STAMP = Stamp.next(0, 0, 0);
 
+    final Absences absences = new Absences();
     private final List<Long> lastStamps = new ArrayList<>();
+    /** Of the last restore's first entry. */
+    private long historyStamp;
 
     /** Writes the first entry of an order log, which is the same in every venue. */
     public static void begin(Folder logFolder) {
@@ -34,13 +38,33 @@ public final class OrderMachine implements ReplicatedMachine {
         return new BatchWriter(0).finish(Membership.ALL.epoch(1), 0);
     }
 
-    static void note(int source, long batchStamp, Encoder body) {
-        body.varint(source).i64(batchStamp);
+    /** Reads the start of an entry's body: the stamps of the batches that it orders. */
+    public static List<Long> batchStamps(Decoder body) {
+        return body.hasRemaining() ? body.list(Decoder::i64) : List.of();
+    }
+
+    /** The same for a whole entry. */
+    public static List<Long> batchStampsOf(Decoder entry) {
+        return batchStamps(
+                new BatchReader().read(entry, new FeedbackCursors(List.of())).body());
+    }
+
+    /** @param sources how many there are after the entry */
+    static void writeBody(List<Long> batchStamps, int sources, Encoder body) {
+        body.list(batchStamps, (stamp, to) -> to.i64(stamp)).varint(sources);
     }
 
     /** By source. It is empty until every partition has handed over. */
     public List<Long> lastStamps() {
         return List.copyOf(lastStamps);
+    }
+
+    OrderReceipt receipt(long stamp) {
+        List<Long> awayMillis = new ArrayList<>(sources());
+        for (int source = 0; source < sources(); source++) {
+            awayMillis.add(absences.awayMillis(source));
+        }
+        return new OrderReceipt(stamp, lastStamps(), awayMillis);
     }
 
     int sources() {
@@ -52,17 +76,33 @@ public final class OrderMachine implements ReplicatedMachine {
         return OrderReceipt.covers(lastStamps, batchStamp);
     }
 
+    /** Whether a restore has kept the batch with this stamp from an earlier history. */
+    boolean precedesHistory(long batchStamp) {
+        return batchStamp < historyStamp;
+    }
+
     @Override
     public void apply(long stamp, Batch batch) {
-        for (Decoder body = batch.body(); body.hasRemaining(); ) {
-            int source = body.count();
-            long batchStamp = body.i64();
-            if (source == lastStamps.size()) {
-                lastStamps.add(0L);
-            }
+        if (batch.beginsHistory()) {
+            historyStamp = stamp;
+        }
+        Decoder body = batch.body();
+        if (!body.hasRemaining()) {
+            return;
+        }
+        List<Long> ordered = batchStamps(body);
+        lastStamps.addAll(Collections.nCopies(body.count() - lastStamps.size(), 0L));
+        for (long batchStamp : ordered) {
             Invariant.check(
-                    batchStamp > lastStamps.set(source, batchStamp) && batchStamp <= stamp,
+                    batchStamp > lastStamps.set(Stamp.partition(batchStamp), batchStamp) && batchStamp <= stamp,
                     "a batch is ordered once, and not before its own stamp");
+        }
+        if (body.hasRemaining()) {
+            // A partition that has just forked is guarded by the one that it came from.
+            absences.apply(
+                    body,
+                    partition -> partition == Stamp.partition(stamp)
+                            || (partition < lastStamps.size() && lastStamps.get(partition) == 0));
         }
     }
 
@@ -84,10 +124,16 @@ public final class OrderMachine implements ReplicatedMachine {
     @Override
     public void save(Encoder out) {
         out.list(lastStamps, (stamp, to) -> to.i64(stamp));
+        Encoder records = new Encoder();
+        absences.save(records);
+        out.blob(records);
+        out.i64(historyStamp);
     }
 
     @Override
     public void load(Decoder in) {
         lastStamps.addAll(in.list(Decoder::i64));
+        absences.apply(in.blob(new Decoder()), _ -> true);
+        historyStamp = in.i64();
     }
 }

@@ -10,16 +10,19 @@ import kestrel.protocol.Stamp;
  *
  * @param stamp at or after that of its entry for each of these batches
  * @param batchStamps by partition, of the last batch that it had ordered
+ * @param awayMillis by partition, see {@link Absences#awayMillis}
  */
-public record OrderReceipt(long stamp, List<Long> batchStamps) {
-    static final OrderReceipt NONE = new OrderReceipt(0, List.of());
+public record OrderReceipt(long stamp, List<Long> batchStamps, List<Long> awayMillis) {
+    static final OrderReceipt NONE = new OrderReceipt(0, List.of(), List.of());
 
     public static OrderReceipt read(Decoder in) {
-        return new OrderReceipt(in.i64(), in.list(Decoder::i64));
+        return new OrderReceipt(in.i64(), in.list(Decoder::i64), in.list(Decoder::varint));
     }
 
     Encoder write(Encoder out) {
-        return out.i64(stamp).list(batchStamps, (last, to) -> to.i64(last));
+        return out.i64(stamp)
+                .list(batchStamps, (last, to) -> to.i64(last))
+                .list(awayMillis, (millis, to) -> to.varint(millis));
     }
 
     /** Whether the batch with this stamp, or a later one of its partition, had been ordered. */

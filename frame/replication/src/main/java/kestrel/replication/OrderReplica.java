@@ -11,6 +11,7 @@ import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Wiring;
@@ -57,9 +58,9 @@ public final class OrderReplica extends Replica {
     boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
         AppliedState applied = orderer == null ? stateToLeadFrom(led) : null;
         if (applied != null && wiring != null) {
-            orderer = new Orderer(group, leader, led, applied, wiring, askers);
+            orderer = new Orderer(group, leader, led, applied, wiring, askers, new Silences(leaders, triage));
         }
-        return orderer != null && orderer.step();
+        return orderer != null && orderer.step(nowNanos);
     }
 
     @Override
@@ -101,8 +102,7 @@ public final class OrderReplica extends Replica {
     @Override
     Encoder describeEnd(long lastSlicesStamp) {
         Restored<ReplicatedMachine> applied = state();
-        return new OrderReceipt(
-                        lastSlicesStamp, applied == null ? List.of() : ((OrderMachine) applied.machine()).lastStamps())
+        return (applied == null ? OrderReceipt.NONE : ((OrderMachine) applied.machine()).receipt(lastSlicesStamp))
                 .write(new Encoder());
     }
 
@@ -112,7 +112,16 @@ public final class OrderReplica extends Replica {
     }
 
     @Override
-    boolean hasJoined() {
+    void causeEntryAfter(long stamp) {
+        Link first = leaders.leader(0);
+        if (first != null) {
+            first.begin(MessageType.DEMAND).i64(stamp);
+            first.send();
+        }
+    }
+
+    @Override
+    boolean isFormed() {
         return founding == null;
     }
 

@@ -29,13 +29,15 @@ final class OrderWatch {
 
     /** For a new leader. Receipts go to the member that asked in the latest term. */
     void askAfresh() {
+        // An old one may tell of an absence that another leader has answered.
+        receipt = OrderReceipt.NONE;
         askedInTenure = -1;
     }
 
-    /** For a leader, in each turn. */
-    void ask(long term, Cursor handover) {
+    /** For a leader, in each turn. A handover that has not committed may yet come to lie elsewhere. */
+    void ask(long term, Cursor handover, long commit) {
         Link leader = leaders.leader(ClusterSpec.ORDER);
-        if (leader != null && askedInTenure != leaders.tenure(ClusterSpec.ORDER)) {
+        if (leader != null && commit > handover.position() && askedInTenure != leaders.tenure(ClusterSpec.ORDER)) {
             askedInTenure = leaders.tenure(ClusterSpec.ORDER);
             handover.write(
                     leader.begin(MessageType.ORDER_SOURCE).varint(partition).varint(term));

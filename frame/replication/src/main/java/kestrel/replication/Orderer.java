@@ -2,9 +2,13 @@ package kestrel.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -13,6 +17,7 @@ import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
@@ -26,6 +31,18 @@ import kestrel.state.Invariant;
 final class Orderer {
     private static final int BYTES_PER_TURN = 256 * 1024;
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    /** Each entry of stranded accounts has every shard search its books. */
+    private static final long STRANDING_GAP_MILLIS = 250;
+
+    private static final int STRANDED_PER_ENTRY = 4096;
+    /** No more of a pause of this process counts as a partition's silence. */
+    private static final long LONGEST_TURN_NANOS = 4 * Upkeep.TICK_NANOS;
+
+    /** A new leader waits this long for the next of the batches that a partition committed while nobody led. */
+    private static final long BACKLOG_PATIENCE_NANOS = 100_000_000;
+
+    /** And for all of them at most this long, or a slow partition would set the others' pace. */
+    private static final long BACKLOG_NANOS = 1_000_000_000;
 
     /** A partition's leader that has asked for receipts. */
     record Asker(Link link, long term, Cursor handover) {}
@@ -40,17 +57,29 @@ final class Orderer {
     private final OrderMachine machine;
     private final Map<Integer, Asker> askers;
     private final List<Upstream> sources = new ArrayList<>();
+    private final Silences silences;
     private final BatchWriter entry;
+    private final Encoder absenceRecords = new Encoder();
     private final BatchReader batch = new BatchReader();
     private final FeedbackCursors ignored = new FeedbackCursors(List.of());
     private final Decoder payload = new Decoder();
     private final ArrayDeque<Mark> uncommitted = new ArrayDeque<>();
+    // Of the open entry: its batches' stamps, and the number of sources after it.
+    private final List<Long> taken = new ArrayList<>();
+    private int sourceCount;
+
+    /** By source whose backlog is awaited, until when. */
+    private final Map<Integer, Long> backlogs = new HashMap<>();
+
     private OrderReceipt committed = OrderReceipt.NONE;
     private Wiring wiring;
     /** The cursors as of a position of this log, which become the pins when that commits. */
     private List<Cursor> sample = List.of();
 
     private long sampleEnd;
+    private long steppedAt;
+    /** How long this leader has run. */
+    private long awakeNanos;
 
     /** @param askers by partition. The caller keeps it up to date */
     Orderer(
@@ -59,7 +88,10 @@ final class Orderer {
             ReplicatedLog log,
             AppliedState state,
             Wiring wiring,
-            Map<Integer, Asker> askers) {
+            Map<Integer, Asker> askers,
+            Silences silences) {
+        this.silences = silences;
+        steppedAt = group.host.platform().nanos();
         this.group = group;
         this.leader = leader;
         this.log = log;
@@ -67,20 +99,24 @@ final class Orderer {
         this.wiring = wiring;
         this.askers = askers;
         machine = (OrderMachine) state.machine;
+        sourceCount = machine.sources();
         entry = new BatchWriter(wiring.venue().listing().lanes());
         openNewSources();
+        IntStream.range(0, sourceCount).forEach(source -> backlogs.put(source, BACKLOG_PATIENCE_NANOS));
         mark();
     }
 
     /** Returns whether it left batches that it could order at once. */
-    boolean step() {
+    boolean step(long nowNanos) {
+        awakeNanos += Math.min(nowNanos - steppedAt, LONGEST_TURN_NANOS);
+        steppedAt = nowNanos;
         long start = log.log.end();
         if (machine.sources() == 0) {
             takeHandovers();
         }
         while (log.log.end() - start < BYTES_PER_TURN && log.log.end() - log.commit() < MAX_UNCOMMITTED_BYTES) {
             int source = earliest();
-            if (source < 0) {
+            if (source < 0 || awaitsBacklog()) {
                 break;
             }
             order(source);
@@ -105,6 +141,11 @@ final class Orderer {
         }
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
+        silences.tick(machine.sources(), log.lastStamp(), awakeNanos);
+        if (IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
+            // This log has no clock, and takes the stamp for that from any batch.
+            IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));
+        }
         if (log.commit() >= sampleEnd) {
             for (int source = 0; lanesHaveMoved && source < sample.size(); source++) {
                 sources.get(source).pin(ServiceNames.ORDER, sample.get(source).position());
@@ -115,6 +156,7 @@ final class Orderer {
     }
 
     void sendReceipt(Asker to) {
+        HighWater.tell(to.link, log.commit());
         committed.write(to.link.begin(MessageType.ORDERED));
         to.link.send();
     }
@@ -160,6 +202,20 @@ final class Orderer {
         return best;
     }
 
+    /** Batches that waited for a leader go by their stamps. Otherwise a later order could take what another partition had cancelled. */
+    private boolean awaitsBacklog() {
+        if (backlogs.isEmpty()) {
+            return false;
+        }
+        backlogs.replaceAll(
+                (source, until) -> sources.get(source).hasNext() ? awakeNanos + BACKLOG_PATIENCE_NANOS : until);
+        backlogs.entrySet()
+                .removeIf(each -> sources.get(each.getKey()).isCaughtUp()
+                        || awakeNanos >= Math.min(each.getValue(), BACKLOG_NANOS));
+        return backlogs.keySet().stream()
+                .anyMatch(source -> !sources.get(source).hasNext());
+    }
+
     /** Otherwise a shard could get an order ahead of its pair's listing. */
     private boolean hasItsVenue(int source) {
         long relied = peek(source).relies(Reliance.FIRST);
@@ -172,15 +228,67 @@ final class Orderer {
 
     private void order(int source) {
         long micros = Stamp.micros(sources.get(source).stamp());
-        BatchReader next = peek(source);
-        for (int lane = 0; lane < next.laneLimit(); lane++) {
-            Decoder slice = next.slice(lane);
-            if (slice.hasRemaining() && !SliceReader.isMarker(slice)) {
-                entry.slice(lane).raw(slice.array(), slice.offset(), slice.remaining());
+        for (int other = 0; other < machine.sources(); other++) {
+            if (other != source && isAbsenceDue(other)) {
+                logAbsence(other, micros, source);
             }
         }
+        // The old venue may have matched a kept batch behind others that are lost, so here it would make other trades.
+        boolean late = machine.precedesHistory(sources.get(source).stamp())
+                || (machine.absences.awayMillis(source) > 0
+                        && Stamp.micros(log.lastStamp()) - micros > 1000 * Silences.AWAY_MILLIS);
+        int lanes = wiring.venue().listing().lanes();
+        BatchReader next = peek(source);
+        boolean hasWork = false;
+        for (int lane = 0; lane < lanes; lane++) {
+            Decoder slice = next.slice(lane);
+            if (slice.hasRemaining() && !SliceReader.isMarker(slice)) {
+                if (late && lane < wiring.shards()) {
+                    new SliceWriter(entry.slice(lane)).late();
+                }
+                entry.slice(lane).raw(slice.array(), slice.offset(), slice.remaining());
+                hasWork = true;
+            }
+        }
+        Decoder own = next.slice(lanes);
+        if (own.hasRemaining()) {
+            own.skip(1);
+            absenceRecords.raw(own);
+        }
+        silences.onBatch(source, hasWork, machine.sources(), awakeNanos);
         take(source, next);
         append(micros, source);
+    }
+
+    /** Whether the partition's absence has yet to be logged, or has grown to reach more of its timers. */
+    private boolean isAbsenceDue(int source) {
+        long millis = silences.millis(source, awakeNanos);
+        long logged = machine.absences.awayMillis(source);
+        if (millis < Math.max(Silences.AWAY_MILLIS, logged + STRANDING_GAP_MILLIS)
+                || (sources.get(source).hasNext() && hasItsVenue(source))) {
+            return false;
+        }
+        return logged == 0 || millis >= machine.absences.nextDueMillis(source);
+    }
+
+    /** The entries take the stamps of a partition that is present, since that one then has the shards go on with long work. */
+    private void logAbsence(int absent, long micros, int present) {
+        long millis = silences.millis(absent, awakeNanos);
+        List<Long> accounts = machine.absences.due(absent, millis);
+        for (int from = 0; from < accounts.size(); from += STRANDED_PER_ENTRY) {
+            List<Long> some = accounts.subList(from, Math.min(accounts.size(), from + STRANDED_PER_ENTRY));
+            for (int shard = 0; shard < wiring.shards(); shard++) {
+                new SliceWriter(entry.slice(shard)).stranded(some);
+            }
+            if (from + some.size() < accounts.size()) {
+                append(micros, present);
+            }
+        }
+        Absences.away(absent, millis, absenceRecords);
+        append(micros, present);
+        group.note("funds partition " + absent + " has been away for " + millis
+                + " ms; the others trade on, and the timers of " + accounts.size()
+                + " more of its accounts end their orders");
     }
 
     /** Has the open entry record that the source's next batch is done with, and any partition that forks there. */
@@ -188,11 +296,12 @@ final class Orderer {
         Upstream stream = sources.get(source);
         Cursor end = stream.entryEnd();
         entry.cursor(source, end.position() - state.feedback.position(source), end.chain());
-        OrderMachine.note(source, stream.stamp(), entry.body);
+        taken.add(stream.stamp());
+        sourceCount = Math.max(sourceCount, source + 1);
         int forked = SliceReader.forkedPartition(next.slice(0));
         if (forked != SliceReader.NO_FORK) {
             entry.cursor(forked, end.position(), end.chain());
-            OrderMachine.note(forked, stream.stamp(), entry.body);
+            sourceCount = forked + 1;
         }
         stream.advance();
     }
@@ -200,6 +309,10 @@ final class Orderer {
     private void append(long micros, int source) {
         long stamp = Stamp.next(log.lastStamp(), micros, source);
         long epoch = leader.epoch();
+        OrderMachine.writeBody(taken, sourceCount, entry.body);
+        taken.clear();
+        entry.body.raw(absenceRecords);
+        absenceRecords.clear();
         Encoder whole = entry.finish(epoch, log.log.end() - log.commit());
         log.append(stamp, payload.wrap(whole));
         machine.apply(stamp, batch.read(payload.wrap(whole), state.feedback));
@@ -219,7 +332,7 @@ final class Orderer {
     }
 
     private void mark() {
-        uncommitted.add(new Mark(log.log.end(), new OrderReceipt(log.lastStamp(), machine.lastStamps())));
+        uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp())));
     }
 
     /** At once to a partition whose own batch has committed, since its reads wait for that. The others hear at the next tick. */

@@ -36,8 +36,10 @@ import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.PairNotes;
 import kestrel.replication.site.SiteLease;
+import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
+import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.DeathWatch;
 import kestrel.replication.watch.Fence;
@@ -68,11 +70,15 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
+<<<<<<< HEAD
     final PairNotes pairNotes;
+=======
+    final SitePlanner sitePlanner;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;
-    private final Triage triage;
+    final Triage triage;
     private final MemberReplacement replacement;
     private final DeathWatch deathWatch;
     final Relocations relocations;
@@ -85,7 +91,13 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     @Nullable
     AppliedState state;
 
+    /** Null unless its site is a standby that has not been promoted. */
+    @Nullable
+    StandbyMember standby;
+
     private boolean leaving;
+    /** From then on it knows where its log began, also between two leaders. */
+    private boolean hasBeenReady;
     /** Whether the fence and the site's lease let the member take part in this turn. */
     boolean admitted;
 
@@ -106,7 +118,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
         census = new Census(host, leaders);
-        announcer = new Announcer(host.mesh(), leaders);
 
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
@@ -114,10 +125,29 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 16 / segmentBytes);
         LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
+<<<<<<< HEAD
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
         pairNotes = new PairNotes(host, fence.archiveDisk());
+=======
+        consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
+        announcer = new Announcer(host.mesh(), leaders, consensus);
+        consensus.skipToTerm(site.firstTerm());
+        lease = new SiteLease(group, site);
+        sitePlanner = new SitePlanner(group, lease);
+        boolean isCopied =
+                site.standby() != null && site.standby().followed().groups().contains(partition);
+        standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
+        host.mesh().onCall(MessageType.ASK_COMMIT, (_, answer) -> {
+            if (!leads() || log == null) {
+                answer.accept(new Encoder(0));
+            } else {
+                sitePlanner.onAskCommit(log.log.end(), answer);
+                causeEntryAfter(log.lastStamp() + 1);
+            }
+        });
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         replacement = new MemberReplacement(group, leaders, census);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
@@ -137,12 +167,12 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         });
         host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
             // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(describeEnd(log != null && holdsAllItTold() ? log.lastSlicesStamp() : 0));
+            answer.accept(describeEnd(log != null && holdsAllItTold() ? Math.max(1, log.lastSlicesStamp()) : 0));
         });
     }
 
     boolean holdsAllItTold() {
-        return hasJoined() && consensus.isCurrent();
+        return standby != null ? standby.isLive() : hasJoined() && consensus.isCurrent();
     }
 
     /** The answer to {@link MessageType#ASK_LAST_STAMP}. */
@@ -175,10 +205,18 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     /** Upkeep, some twenty times a second. */
     abstract void tick(long nowNanos);
 
-    /** Whether it takes part in consensus. A member of a group that is being formed does not yet. */
-    abstract boolean hasJoined();
+    /** For a leader: has an entry with a later stamp logged soon. */
+    abstract void causeEntryAfter(long stamp);
 
-    /** A turn of a member that has not joined. Returns whether it now has. */
+    /** False for a member of a group that is being formed. */
+    abstract boolean isFormed();
+
+    /** Whether it takes part in consensus. */
+    final boolean hasJoined() {
+        return standby == null && isFormed();
+    }
+
+    /** A turn of a member that is not formed. Returns whether it has now joined. */
     abstract boolean tryToJoin();
 
     /** Passes the lead to the named member, or with no name to either. Returns why it cannot, or an empty text. */
@@ -253,12 +291,17 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         if (!admitted) {
             return Agent.IDLE;
         }
-        long deadline = hasJoined() || tryToJoin() ? consensus.step(nowNanos) : Agent.IDLE;
+        long deadline = hasJoined() || join(nowNanos) ? consensus.step(nowNanos) : Agent.IDLE;
         Leader leader = consensus.leader();
         if (leader != null && log != null) {
             deadline = lead(leader, log, nowNanos) ? nowNanos : deadline;
             deadline = Math.min(deadline, leader.replicate(nowNanos));
             log.log.flush();
+        }
+        if (leads()) {
+            sitePlanner.onCommit(visible());
+        } else {
+            sitePlanner.onLeadLost();
         }
         announcer.update(group.term(), leads(), census.isShortOfDisk());
         announcer.vouch(consensus.isCurrent() && (leads() || couldServe()));
@@ -271,6 +314,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
                 ? player.step(log, consensus.leader() != null, nowNanos)
                 : admitted ? workAsLeader(nowNanos) : Agent.IDLE;
         afterApplying(nowNanos);
+        if (standby != null) {
+            deadline = Math.min(deadline, standby.flush(nowNanos));
+        }
         if (hasJoined()) {
             deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), isFlooded()));
         }
@@ -278,9 +324,15 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         announcer.setStalled(triage.lacksPartition());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
+<<<<<<< HEAD
             boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
             replacement.step(
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
+=======
+            replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
+            hasBeenReady |= isReady();
+            relocations.save();
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
             if (hasMoved()) {
@@ -328,7 +380,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean isLive() {
-        return consensus.isCurrent() && !lease.hasLapsed() && !hasMoved();
+        return standby != null ? standby.isLive() : consensus.isCurrent() && !lease.hasLapsed() && !hasMoved();
     }
 
     @Override
@@ -339,6 +391,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public String waitsFor() {
+        if (standby != null) {
+            return standby.waitsFor();
+        }
         if (!hasJoined() || hasMoved()) {
             return "";
         }
@@ -448,7 +503,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     public @Nullable Cursor origin() {
         Venue venue = leaders.venue();
         if (venue == null
-                || !isReady()
+                || !(hasBeenReady || isReady())
                 || (group.partition >= venue.listing().partitions() && group.partition != ClusterSpec.ORDER)) {
             return null;
         }
@@ -485,6 +540,25 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         Venue own = state == null ? null : state.venue();
         Venue heard = leaders.venue();
         return own == null || (heard != null && heard.version() > own.version()) ? heard : own;
+    }
+
+    private boolean join(long nowNanos) {
+        if (standby != null && !standby.step(nowNanos)) {
+            return false;
+        }
+        boolean hasNothingToRecover = standby != null && standby.hasCaughtUp();
+        standby = null;
+        if (!isFormed()) {
+            if (!tryToJoin()) {
+                return false;
+            }
+        } else if (log != null) {
+            consensus.open(log);
+        }
+        if (hasNothingToRecover) {
+            consensus.found();
+        }
+        return true;
     }
 
     private void followStopLease() {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
@@ -40,6 +41,9 @@ final class Replies {
     private final ArrayDeque<Held> sealed = new ArrayDeque<>();
     private final ArrayDeque<Held> unused = new ArrayDeque<>();
     private final ArrayDeque<Lasting> awaitingStandby = new ArrayDeque<>();
+    /** The origins that have been told where the batch ends that is being released. */
+    private final BitSet told = new BitSet();
+
     private long awaitingBytes;
     private long heldBytes;
     private final Decoder reader = new Decoder();
@@ -72,7 +76,10 @@ final class Replies {
     /** Counts what is held for all gateways, and what each one's link has yet to send. */
     void findCongested(BitSet into) {
         into.clear();
-        origins.forEach((link, origin) -> into.set(origin, heldBytes + link.unsentBytes() > CONGESTED_BYTES));
+        for (int origin = 0; origin < links.size(); origin++) {
+            Link link = links.get(origin);
+            into.set(origin, link != null && heldBytes + link.unsentBytes() > CONGESTED_BYTES);
+        }
     }
 
     /** Needs no commit, as it says nothing of any request. */
@@ -118,9 +125,11 @@ final class Replies {
         while (!sealed.isEmpty() && sealed.getFirst().batchEnd <= commit) {
             Held held = sealed.removeFirst();
             reader.wrap(held.messages);
+            told.clear();
             while (reader.hasRemaining()) {
                 int address = reader.count();
                 reader.blob(message);
+                tellOnce(address >> 1, held.batchEnd);
                 if ((address & LASTING) != 0 && held.batchEnd > copied) {
                     awaitStandby(
                             new Lasting(held.batchEnd, address >> 1, new Encoder(message.remaining()).raw(message)));
@@ -131,6 +140,14 @@ final class Replies {
             heldBytes -= held.messages.size();
             held.messages.clear();
             unused.push(held);
+        }
+    }
+
+    private void tellOnce(int origin, long batchEnd) {
+        Link link = told.get(origin) ? null : links.get(origin);
+        if (link != null) {
+            told.set(origin);
+            HighWater.tell(link, batchEnd);
         }
     }
 

@@ -22,7 +22,6 @@ final class Round {
         ORIGIN_CLOSED,
         EFFECTS,
         SHARD_PROGRESS,
-        TOLD_RESULTS,
         CURSOR
     }
 
@@ -30,6 +29,10 @@ final class Round {
     static final long NO_SEAL = 0;
 
     final Encoder inputs = new Encoder(4096);
+    /** Runs it. It is kept, since rounds are many and a collection stops the process for over a millisecond. */
+    @Nullable
+    Runnable task;
+
     long ticket;
 
     /** False for a round that only seals. */
@@ -58,7 +61,6 @@ final class Round {
     @Nullable
     Reason pressure;
 
-    boolean matchingStalled;
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
@@ -84,7 +86,6 @@ final class Round {
     // The batch that it sealed, without its header.
     final Encoder batch = new Encoder(4096);
     final Encoder replies = new Encoder();
-    boolean needsWatermark;
 
     void message(int origin, Decoder message) {
         copy(message, inputs.code(Input.MESSAGE).varint(origin));
@@ -109,10 +110,6 @@ final class Round {
                 .i64(watermark)
                 .i64(position)
                 .i32(chain);
-    }
-
-    void toldResults(long stamp, BitSet wholeShards) {
-        inputs.code(Input.TOLD_RESULTS).i64(stamp).blob(wholeShards.toByteArray());
     }
 
     /** For the batch to log how far a source of feedback has been taken. */

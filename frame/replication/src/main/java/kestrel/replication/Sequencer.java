@@ -7,7 +7,6 @@ import kestrel.log.Cursor;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
-import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Agent;
@@ -67,7 +66,6 @@ final class Sequencer {
     private final Decoder payload = new Decoder();
     private final Decider decider;
     private final Feedback feedback;
-    private final ToldResults told;
     private final OrderWatch orderWatch;
     /** Null while the lanes read this log themselves. */
     private final @Nullable Cursor handover;
@@ -77,7 +75,6 @@ final class Sequencer {
     private final Rations rations = new Rations();
     private final long gapNanos;
 
-    private final long[] demandTenures;
     private final ArrayDeque<Round> running = new ArrayDeque<>();
     private final ArrayDeque<Round> unused = new ArrayDeque<>();
 
@@ -108,8 +105,7 @@ final class Sequencer {
     private long receiptStamp;
 
     private boolean awaitsReceipt;
-    private long demand;
-    private boolean demandUnsent;
+
     private long lossProvedAfter = Long.MAX_VALUE;
 
     Sequencer(
@@ -119,7 +115,6 @@ final class Sequencer {
             AppliedState state,
             Census census,
             OldCluster oldCluster,
-            LaneReaders laneReaders,
             OrderWatch orderWatch,
             Leaders leaders,
             VenueClock clock) {
@@ -140,10 +135,8 @@ final class Sequencer {
         echo = new VenueEcho(group.partition, leaders);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
-        demandTenures = new long[wiring.partitions()];
         lastStamp = log.lastStamp();
         feedback = new Feedback(group, wiring, state, lastStamp);
-        told = new ToldResults(group, laneReaders, lastStamp);
         decider = new Decider(
                 group.partition,
                 state,
@@ -188,7 +181,7 @@ final class Sequencer {
         }
     }
 
-    /** Shards can apply another partition's batch only once this partition has passed its stamp. */
+    /** Has a batch with a later stamp committed, even if it is empty. */
     void passStamp(long stamp) {
         floor = Math.max(floor, stamp);
     }
@@ -235,10 +228,8 @@ final class Sequencer {
             sendOff(false, nowNanos);
         }
         replies.release(log.commit(), decidedVenue.sites().isBound() ? copiedByStandby : log.commit());
-        if (handover == null) {
-            sendDemand();
-        } else {
-            orderWatch.ask(group.term(), handover);
+        if (handover != null) {
+            orderWatch.ask(group.term(), handover, log.commit());
         }
         echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
     }
@@ -258,7 +249,6 @@ final class Sequencer {
         if (isRationed && nowNanos >= rations.dueAtNanos()) {
             serveRations(nowNanos);
         }
-        told.step(nowNanos, census.isMatchingStalled() && handover == null ? demand : 0, lastStamp);
         feedMachine(nowNanos);
         followVenue();
         feedback.tend(nowNanos, log.commitStamp());
@@ -307,8 +297,6 @@ final class Sequencer {
         filling.isLong = isLong && filling.inputs.size() >= LARGE_ROUND_BYTES;
         if (handover != null) {
             passStamp(feedback.waitingStamp());
-        } else if (census.isMatchingStalled()) {
-            told.report(feedback, filling);
         }
         if (!filling.inputs.isEmpty() || (running.isEmpty() ? nowNanos >= workAt : nowNanos >= sealAt())) {
             workAt = nowNanos + WORK_NANOS;
@@ -448,7 +436,10 @@ final class Sequencer {
             decidedBytes = 0;
         }
         running.add(round);
-        round.ticket = partner.run(kind, () -> decider.run(round));
+        if (round.task == null) {
+            round.task = () -> decider.run(round);
+        }
+        round.ticket = partner.run(kind, round.task);
         finishRounds();
     }
 
@@ -461,7 +452,6 @@ final class Sequencer {
         round.hurried = Backlog.isHurried(inbox.bytes(), ++rounds);
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
-        round.matchingStalled = census.isMatchingStalled();
         census.copyLive(round.liveShards);
         replies.findCongested(round.congestedOrigins);
         round.rationedKeys.clear();
@@ -505,10 +495,6 @@ final class Sequencer {
     }
 
     private void append(Round sealed) {
-        if (sealed.needsWatermark) {
-            demand = sealed.stamp;
-            demandUnsent = true;
-        }
         long epoch = leader.epoch();
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
@@ -523,21 +509,5 @@ final class Sequencer {
             feedback.rewire(wiring);
             sealNow();
         }
-    }
-
-    private void sendDemand() {
-        // A partition that has just forked has no work yet, and its stamps would pull the others' ahead of the clock.
-        if (group.partition >= decidedVenue.listing().partitions()) {
-            return;
-        }
-        for (int partition = 0; partition < demandTenures.length; partition++) {
-            Link other = partition == group.partition ? null : leaders.leader(partition);
-            if (other != null && (demandUnsent || demandTenures[partition] != leaders.tenure(partition))) {
-                demandTenures[partition] = leaders.tenure(partition);
-                other.begin(MessageType.DEMAND).i64(demand);
-                other.send();
-            }
-        }
-        demandUnsent = false;
     }
 }

@@ -2,9 +2,12 @@ package kestrel.replication;
 
 import java.util.List;
 import kestrel.log.Cursor;
+import kestrel.log.Restored;
 import kestrel.protocol.Venue;
+import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.StandbyMember;
+import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /** What a standby's member sees of its {@link Replica}. */
@@ -34,5 +37,22 @@ record StandbyFrame(Replica replica) implements StandbyMember.Owner {
         return replica.state == null
                 ? List.of()
                 : replica.state.capture().header().inputs();
+    }
+
+    @Override
+    public List<Long> orderedStamps(long leastTerm) {
+        Restored<ReplicatedMachine> applied = replica.state == null ? null : replica.state.capture();
+        return applied != null
+                        && applied.header().output().position() <= replica.visible()
+                        && Membership.term(applied.header().epoch()) >= leastTerm
+                        && applied.machine() instanceof OrderMachine machine
+                ? machine.lastStamps()
+                : List.of();
+    }
+
+    @Override
+    public boolean isSiteLive() {
+        Venue venue = replica.leaders.venue();
+        return venue != null && replica.site.runs(venue);
     }
 }

@@ -1,6 +1,7 @@
 package kestrel.audit;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -169,10 +170,19 @@ public final class Audit {
         findings.forgetReplay();
         Listing listing = cut.survey().listing();
         int shardCount = listing.shards();
+        // Batches that are not ordered yet have reached no other service.
+        Optional<List<Long>> fundsStamps = cut.survey().wiring().hasOrderLog()
+                ? guarded(ServiceNames.ORDER, () -> OrderReplay.run(cut, reach, findings))
+                : Optional.of(Collections.nCopies(listing.partitions(), cut.stamp()));
+        if (fundsStamps.isEmpty()) {
+            findings.skip("the services' states, since the order log's replay did not finish");
+            return;
+        }
         // The longest come first.
         var funds = IntStream.range(0, listing.partitions())
-                .mapToObj(partition ->
-                        start(ServiceNames.funds(partition), () -> FundsReplay.run(cut, reach, findings, partition)))
+                .mapToObj(partition -> start(
+                        ServiceNames.funds(partition),
+                        () -> FundsReplay.run(cut.at(fundsStamps.get().get(partition)), reach, findings, partition)))
                 .toList();
         var settlement = replay(listing.lanes(), reach, memory -> new SettlementMachine(memory, shardCount));
         var _ = start("ledger", this::readLedger);

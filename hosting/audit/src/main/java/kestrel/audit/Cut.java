@@ -16,7 +16,7 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
     /** After all that clients have been told by now, which settlement may not have reached. */
     static Cut now(Evidence evidence) {
         Survey survey = evidence.currentSurvey();
-        return new Cut(evidence, survey, survey.committedStamp());
+        return new Cut(evidence, survey, survey.inputStamp());
     }
 
     /** As {@link #now}, after giving a service that is starting some time to answer. */
@@ -31,7 +31,7 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
 
     /** Waits until every copy that answers has passed what is committed now, and then cuts afresh. */
     static Cut settled(Evidence evidence) {
-        long target = now(evidence).stamp;
+        long target = now(evidence).survey.committedStamp();
         Progress progress = new Progress("waiting for settlement", 0);
         Patience patience = new Patience(Patience.RECOVERY);
         Patience forLinks = new Patience(RemoteCluster.CONNECT_TIME);
@@ -52,6 +52,10 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
                 throw new CommandException("the cluster does not settle: " + laggard.get());
             }
         }
+    }
+
+    Cut at(long earlierStamp) {
+        return new Cut(evidence, survey, earlierStamp);
     }
 
     List<Survey.Copy> copies(String service) {

@@ -8,11 +8,13 @@ import java.util.PriorityQueue;
 import java.util.function.Function;
 import kestrel.log.Cursor;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a lane or settlement at the cut from a snapshot and its upstream, which must regenerate its stored log. */
 final class DerivedReplay {
@@ -43,23 +45,33 @@ final class DerivedReplay {
                 // Spreads the lanes' reads over the funds members.
                 Collections.rotate(copies, index);
                 Cursor from = wiring.inputCursor(index, replay.state.header(), source);
+                if (LaneCursors.isHandedOver(from)) {
+                    continue;
+                }
                 int lane = streams.get(source).lane();
                 // Settlement is replayed from whole entries, so a trade that a shard failed to send it would show.
                 Entries entries = lane == StreamSpec.TRADES
-                        ? new SequencedEntries(cut.evidence().read(copies, StreamSpec.WHOLE, from, cut.stamp()), from)
+                        ? new SequencedEntries(
+                                cut.evidence().read(copies, StreamSpec.WHOLE, from, cut.stamp()),
+                                from,
+                                cut.survey().listing().pairs())
                         : cut.evidence().read(copies, lane, from, cut.stamp());
                 inputs.add(
                         new Input(source, Math.floorMod(source - wiring.firstInput(index), streams.size()), entries));
             }
             replay.state.machine().setAside(wiring.venue().placement().asideStamps(index));
-            regenerate(replay, inputs);
+            regenerate(
+                    replay,
+                    inputs,
+                    wiring.isSettlement(index) ? null : new LaneSources(wiring, index, replay.state.header()));
             return replay.finish();
         } finally {
             inputs.forEach(input -> input.entries.close());
         }
     }
 
-    private static void regenerate(Replay<? extends DerivedMachine> replay, List<Input> inputs) {
+    private static void regenerate(
+            Replay<? extends DerivedMachine> replay, List<Input> inputs, @Nullable LaneSources lane) {
         PriorityQueue<Input> merge = new PriorityQueue<>(
                 Comparator.<Input>comparingLong(input -> input.entries.stamp()).thenComparingInt(Input::turn));
         inputs.stream().filter(input -> input.entries.next()).forEach(merge::add);
@@ -67,6 +79,11 @@ final class DerivedReplay {
         Decoder written = new Decoder();
         StoredLog stored = replay.stored;
         for (Input input = merge.poll(); input != null; input = merge.poll()) {
+            if (lane != null && !lane.isOpen(input.source)) {
+                continue;
+            } else if (lane != null) {
+                lane.follow(input.source, input.entries.payload());
+            }
             long stamp = input.entries.stamp();
             long position = stored.cursor().position();
             replay.before(stamp);
@@ -77,7 +94,7 @@ final class DerivedReplay {
                             && StoredLog.sameBytes(stored.payload(), written.wrap(out)))) {
                 throw new Violation("a replay regenerates other bytes than the log holds at position " + position);
             }
-            if (input.entries.next()) {
+            if ((lane == null || lane.isOpen(input.source)) && input.entries.next()) {
                 merge.add(input);
             }
         }

@@ -33,6 +33,7 @@ import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.settlement.SettlementMachine;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +109,11 @@ public final class FileDump {
         for (int lane = 0; lane < batch.laneLimit(); lane++) {
             slice(batch.slice(lane), "lane " + lane + ": ");
         }
-        ChangeText.print(batch.body(), indented);
+        if (!service.equals(ServiceNames.ORDER)) {
+            ChangeText.print(batch.body(), indented);
+        } else {
+            OrderMachine.batchStamps(batch.body()).forEach(own -> indented.accept("orders the batch " + stamp(own)));
+        }
     }
 
     private void slice(Decoder payload, String prefix) {
@@ -120,6 +125,7 @@ public final class FileDump {
                         case TRANSFER -> transfer(slice.transfer);
                         case OPERATION -> slice.operated();
                         case RESUME -> "resume";
+                        case STRANDED -> "stranded " + slice.stranded();
                         default -> slice.pair();
                     });
         }
@@ -156,11 +162,15 @@ public final class FileDump {
                                                     trade.makerFee,
                                                     trade.takerFee,
                                                     trade.takerReleased)
+                                    + (trade.rebate == 0 ? "" : " rebate=" + trade.rebate)
                                     + (trade.inUncross ? describeCross(result) : "");
                         case PHASE -> result.phase().toString();
-                        case PROMPT -> "prompt answered";
+                        case PROMPT -> result.cascade == null ? "prompt answered" : result.cascade.toString();
                         case LADDER -> "  " + result.ladder;
-                        case RESTING -> "  resting quantity=%d released=%d".formatted(result.quantity, result.released);
+                        case RESTING ->
+                            "  %s quantity=%d released=%d"
+                                    .formatted(
+                                            result.waits() ? "waiting" : "resting", result.quantity, result.released);
                         default ->
                             "  done account=%d id=%d %s released=%d"
                                     .formatted(
@@ -204,7 +214,12 @@ public final class FileDump {
                         header.output().position(),
                         stamp(header.stamp()),
                         header.inputs().stream().map(Cursor::position).toList()));
-        if (service.startsWith("funds")) {
+        if (service.equals(ServiceNames.ORDER)) {
+            SnapshotFile.load(folder, name, _ -> new OrderMachine())
+                    .machine()
+                    .lastStamps()
+                    .forEach(last -> lines.accept("ordered " + stamp(last)));
+        } else if (service.startsWith("funds")) {
             int partition = Integer.parseInt(service.substring(service.indexOf('-') + 1));
             FundsMachine funds = SnapshotFile.load(folder, name, memory -> new FundsMachine(memory, partition))
                     .machine();

@@ -23,6 +23,9 @@ record FundsReplay(int partition, FundsMachine machine, FeedbackCursors feedback
                 List.of(),
                 SnapshotHeader::input,
                 memory -> new FundsMachine(memory, partition))) {
+            if (replay.state.header().stamp() > cut.stamp()) {
+                throw new Overtaken(ServiceNames.funds(partition) + " has only later snapshots");
+            }
             FeedbackCursors feedback = new FeedbackCursors(replay.state.header().inputs());
             replay.state
                     .machine()

@@ -24,6 +24,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.Futures;
 import kestrel.runtime.LoopThread;
@@ -66,7 +67,12 @@ public final class History implements AutoCloseable {
 
     /** Asks funds how far it has come. */
     public Moment now() {
-        long stamp = ToldStamp.await(loop, inspector);
+        return now(Accounts.all());
+    }
+
+    /** The same without a partition that is away, unless it has any of these accounts. Its last transfers may then be missing. */
+    public Moment now(Accounts needed) {
+        long stamp = ToldStamp.await(loop, inspector, needed);
         return new Moment(new Wiring(spec, loop.call(() -> Objects.requireNonNull(inspector.venue()))), stamp);
     }
 
@@ -79,7 +85,7 @@ public final class History implements AutoCloseable {
     /** A page of what the ledger holds already, with no wait for funds or for settlement to catch up. */
     public Page settledPage(Search search) {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
-        Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
+        Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now(Accounts.none()).wiring;
         int ledger = wiring.venue().placement().settlementIndex();
         return standby.forAllOf(
                 page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());

@@ -120,7 +120,7 @@ final class InFlight {
                 Pair pair = listing.pairs().get(request.pair);
                 trade.set(pair, request, results.pairSeq, results.trade);
                 trade.postings((account, asset, units) -> {
-                    add(funds, account, asset, units < 0 ? LOCKED : AVAILABLE, units);
+                    add(funds, account, asset, units < 0 && account != Listing.FEE_ACCOUNT ? LOCKED : AVAILABLE, units);
                 });
                 release(funds, request.account, pair.paidAsset(request.side), results.trade.takerReleased);
                 touch(

@@ -12,6 +12,7 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.Trade;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
@@ -48,6 +49,7 @@ final class LedgerCheck {
     private final LongArray sums = memory.newArray();
     private final LongArray fingerprints = memory.newArray();
 
+    private final Trade due = new Trade();
     private Cursor read = Cursor.START;
 
     /** @param firstPartitions how many funds partitions the venue began with */
@@ -84,8 +86,8 @@ final class LedgerCheck {
         return units * (StateDigest.mix(StateDigest.mix(account + 1)) | 1);
     }
 
-    long lastTradeSeq(int pair) {
-        return lastTradeSeqs.get(pair);
+    long lastTradeSeq(Pair pair) {
+        return lastTradeSeqs.get(pair.origin());
     }
 
     long netDeposits(int asset) {
@@ -155,11 +157,11 @@ final class LedgerCheck {
         if (listed == null) {
             throw new Violation("it has a trade on pair " + trade.pair + ", which it never listed");
         }
-        long last = lastTradeSeqs.get(trade.pair);
+        long last = lastTradeSeqs.get(listed.terms.origin());
         if (trade.tradeSeq != last + 1) {
             report(listed, trade, "follows trade " + last);
         }
-        lastTradeSeqs.set(trade.pair, trade.tradeSeq);
+        lastTradeSeqs.set(listed.terms.origin(), trade.tradeSeq);
         checkAcceptance(stamp, listed, trade);
         if (!isWithinItsOrders(trade)) {
             report(listed, trade, "breaks the terms of its orders");
@@ -210,7 +212,8 @@ final class LedgerCheck {
         Predicate<Pair> allows =
                 terms -> (terms.state() == PairState.OPEN || (trade.inUncross && terms.state() == PairState.POST_ONLY))
                         && (fit == null || hasAmountsOf(terms, trade));
-        if (knewOfStops && oldest(listed, since, allows) == null) {
+        // Since the release whose trades have totals, a shard holds every partition's orders to the pair's state.
+        if ((knewOfStops || trade.totals.areKnown()) && oldest(listed, since, allows) == null) {
             found.add("was made while the pair was " + Words.of((fit == null ? listed : fit).terms.state()));
         }
         if (knewOfStops && !trade.inUncross && operations.isFrozen(trade.takerAccount, since)) {
@@ -234,15 +237,21 @@ final class LedgerCheck {
         return oldest;
     }
 
-    private static boolean hasAmountsOf(Pair terms, LedgerTrade trade) {
-        long takerGets = terms.received(trade.takerSide, trade.price, trade.quantity);
-        long makerGets = terms.paid(trade.takerSide, trade.price, trade.quantity);
+    private boolean hasAmountsOf(Pair terms, LedgerTrade trade) {
+        due.inUncross = trade.inUncross;
+        due.makerRates = trade.makerRates;
+        due.takerRates = trade.takerRates;
+        due.charge(
+                terms,
+                terms.paid(trade.takerSide, trade.price, trade.quantity),
+                terms.received(trade.takerSide, trade.price, trade.quantity));
         return trade.base == terms.base()
                 && trade.quote == terms.quote()
                 && trade.baseUnits == terms.baseUnits(trade.quantity)
                 && trade.quoteUnits == terms.cost(trade.price, trade.quantity)
-                && trade.takerFee == Pair.fee(takerGets, trade.inUncross ? terms.makerFeeBps() : terms.takerFeeBps())
-                && trade.makerFee == Pair.fee(makerGets, terms.makerFeeBps());
+                && trade.takerFee == due.takerFee
+                && trade.makerFee == due.makerFee
+                && trade.rebate == due.rebate;
     }
 
     private static boolean isWithinItsOrders(LedgerTrade trade) {

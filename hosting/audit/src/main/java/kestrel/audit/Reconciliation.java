@@ -48,7 +48,7 @@ final class Reconciliation {
     }
 
     void run() {
-        listing.pairs().forEach(this::checkSequences);
+        listing.pairs().stream().filter(pair -> !pair.hasPredecessor()).forEach(this::checkSequences);
         checkTotals();
         checkBalances();
         checkOrders();
@@ -59,7 +59,7 @@ final class Reconciliation {
         MatchingMachine shard = states.shards.get(pair.shard());
         long trades = shard.lastTradeSeq(pair.id());
         long settled = settlement.lastTradeSeq(pair.id());
-        long inLedger = states.ledger == null ? settled : states.ledger.lastTradeSeq(pair.id());
+        long inLedger = states.ledger == null ? settled : states.ledger.lastTradeSeq(pair);
         if (trades != settled || trades != inLedger) {
             findings.add("%s: its shard has %d trades, settlement %d%s"
                     .formatted(
@@ -167,18 +167,19 @@ final class Reconciliation {
                 || resting.pair() != order.pair()
                 || resting.side() != order.side()
                 || resting.price() != order.price()
+                || resting.stopPrice() != order.state().stopPrice()
                 || resting.open() != order.quantity()) {
             findings.add("funds has %s, but its shard has %s".formatted(order, resting == null ? "none" : resting));
         }
     }
 
-    /** With all that was in flight added, only resting orders hold locks, and one that a shard is in the middle of. */
+    /** With all that was in flight added, only open orders hold locks, and one that a shard is in the middle of. */
     private void checkLocks() {
         for (MatchingMachine shard : states.shards) {
             shard.forEachOrder(order -> {
                 Pair pair = listing.pairs().get(order.pair());
                 int slot = unexplained.findOrInsert(order.account(), pair.paidAsset(order.side()));
-                unexplained.add(slot, 0, -pair.paid(order.side(), order.price(), order.open()));
+                unexplained.add(slot, 0, -order.need(pair));
             });
             shard.forEachUnfinished((request, begun, locked) -> {
                 int asset = listing.pairs().get(request.pair).paidAsset(request.side);

@@ -33,6 +33,7 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
@@ -97,7 +98,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     public Survey currentSurvey() {
         // Fails at once if nothing runs.
         var _ = survey();
-        long told = ToldStamp.await(loop, inspector);
+        long told = ToldStamp.await(loop, inspector, Accounts.all());
         Patience patience = new Patience(Patience.RECOVERY);
         do {
             loop.post(() -> inspector.demand(told));

@@ -1,9 +1,11 @@
 package kestrel.audit;
 
+import java.util.List;
 import kestrel.log.Cursor;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.LaneRecord;
+import kestrel.protocol.Pair;
 import kestrel.protocol.ResultReader;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -15,11 +17,13 @@ import kestrel.state.Memory;
 final class SequencedEntries implements Entries {
     private final Entries entries;
     private final boolean fromStart;
+    private final List<Pair> pairs;
     private final ResultReader results = new ResultReader();
-    /** By pair. Zero until the stretch has had one of its requests. */
+    /** By a pair's origin. Zero until the stretch has had one of its requests. */
     private final LongArray lastPairSeqs = new Memory().newArray();
 
-    SequencedEntries(Entries entries, Cursor from) {
+    SequencedEntries(Entries entries, Cursor from, List<Pair> pairs) {
+        this.pairs = pairs;
         this.entries = entries;
         fromStart = from.position() == 0;
     }
@@ -64,10 +68,14 @@ final class SequencedEntries implements Entries {
     }
 
     private void check(int pair, long pairSeq) {
-        long last = lastPairSeqs.get(pair);
+        if (pair >= pairs.size()) {
+            throw new Overtaken("a pair has been listed");
+        }
+        int origin = pairs.get(pair).origin();
+        long last = lastPairSeqs.get(origin);
         if (pairSeq != last + 1 && (fromStart || last != 0)) {
             throw new Violation("pair %d has pair_seq %d where %d is next".formatted(pair, pairSeq, last + 1));
         }
-        lastPairSeqs.set(pair, pairSeq);
+        lastPairSeqs.set(origin, pairSeq);
     }
 }

@@ -10,13 +10,16 @@ import kestrel.cluster.Progress;
 import kestrel.history.Page;
 import kestrel.history.RequestSearch;
 import kestrel.history.Search;
+import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.matching.MatchingMachine;
 import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.platform.DiskFile;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -36,6 +39,7 @@ final class ShardReplay {
     private final PriorityQueue<Lane> merge = new PriorityQueue<>(Comparator.comparingLong(Lane::stamp));
     private final Encoder out = new Encoder();
     private final Progress progress;
+    private final LaneSources sources;
     /** The lane whose next slice has yet to be fetched. */
     private @Nullable Lane taken;
 
@@ -49,9 +53,12 @@ final class ShardReplay {
         machine = start.machine();
         machine.setAside(wiring.venue().placement().asideStamps(shard));
         Search slices = Search.of(Search.Topic.SLICES, 0, shard).between(0, toStamp);
-        for (int partition = 0; partition < now.listing().partitions(); partition++) {
-            long position = wiring.inputCursor(shard, start.header(), partition).position();
-            offer(new Lane(partition, slices.from(position)));
+        sources = new LaneSources(wiring, shard, start.header());
+        for (int source = 0; source < wiring.groups().size(); source++) {
+            Cursor from = wiring.inputCursor(shard, start.header(), source);
+            if (!LaneCursors.isHandedOver(from)) {
+                offer(new Lane(source, slices.from(from.position())));
+            }
         }
     }
 
@@ -63,7 +70,12 @@ final class ShardReplay {
     Page.@Nullable Found next() throws Missing {
         for (offer(taken); (taken = merge.poll()) != null; offer(taken)) {
             Page.Found slice = taken.slices.remove();
-            machine.apply(taken.partition, slice.stamp(), slice.read(), out.clear());
+            out.clear();
+            if (sources.isOpen(taken.source)) {
+                sources.follow(taken.source, slice.read());
+                machine.apply(taken.source, slice.stamp(), slice.read(), out);
+            }
+            taken = sources.isOpen(taken.source) ? taken : null;
             if (!out.isEmpty()) {
                 return new Page.Found(slice.stamp(), out);
             }
@@ -132,13 +144,15 @@ final class ShardReplay {
 
     /** The shard's slices of one funds log. */
     private final class Lane {
-        final int partition;
+        final int source;
+        private final int partition;
         final ArrayDeque<Page.Found> slices = new ArrayDeque<>();
         private Search rest;
         private int member;
 
-        Lane(int partition, Search rest) {
-            this.partition = partition;
+        Lane(int source, Search rest) {
+            this.source = source;
+            partition = now.wiring().groups().get(source);
             this.rest = rest;
         }
 
@@ -155,7 +169,7 @@ final class ShardReplay {
                     slices.addAll(page.entries());
 
                     rest = rest.from(page.next());
-                    progress.update("funds-" + partition + " at byte " + page.reached());
+                    progress.update(ServiceNames.funds(partition) + " at byte " + page.reached());
                     lacking = 0;
                 } else if (++lacking == ClusterSpec.MEMBERS) {
                     throw new Missing();

@@ -19,6 +19,7 @@ import kestrel.protocol.Sites;
  * @param processes by name, without those that could not be reached
  */
 public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
+
     /** One process's copy of one service. */
     public record Copy(String process, ServiceStatus status) {
         String name() {
@@ -33,7 +34,7 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     /** The processes that should hold each service. */
     public Map<String, List<String>> holders() {
         Map<String, List<String>> holders = new LinkedHashMap<>();
-        for (int partition = 0; partition < listing().partitions(); partition++) {
+        for (int partition : wiring.groups()) {
             holders.put(ServiceNames.funds(partition), wiring.spec().members(partition));
         }
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
@@ -79,13 +80,13 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
         return wiring.venue().sites().stage() == Sites.Stage.FOLLOWING;
     }
 
-    /** The latest stamp that every funds partition has committed, or zero while one has no leader or is forking. */
+    /** The latest stamp that every funds partition and any order log has committed, or zero while one has no leader or is forking. */
     public long committedStamp() {
         if (wiring.partitions() > listing().partitions()) {
             return 0;
         }
         long stamp = Long.MAX_VALUE;
-        for (int partition = 0; partition < listing().partitions(); partition++) {
+        for (int partition : wiring.groups()) {
             List<Copy> members = copies(ServiceNames.funds(partition));
             if (!isOfStandby() && members.stream().noneMatch(this::leads)) {
                 return 0;
@@ -97,6 +98,14 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
             stamp = Math.min(stamp, committed);
         }
         return stamp;
+    }
+
+    /** The latest stamp that the lanes' input has committed. With an order log, some partitions have not passed it. */
+    long inputStamp() {
+        return copies(ServiceNames.funds(wiring.groups().getLast())).stream()
+                .mapToLong(copy -> copy.status.watermark())
+                .max()
+                .orElse(0);
     }
 
     /** Why some service, or some copy that answers, has not yet reached a stamp with its log whole. */

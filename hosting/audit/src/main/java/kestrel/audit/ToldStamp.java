@@ -1,8 +1,14 @@
 package kestrel.audit;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.health.Inspector;
@@ -10,6 +16,8 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
+import kestrel.replication.OrderReceipt;
 import kestrel.runtime.LoopThread;
 
 /**
@@ -20,6 +28,11 @@ import kestrel.runtime.LoopThread;
 final class ToldStamp {
     private static final int MAJORITY = ClusterSpec.MEMBERS / 2 + 1;
     private static final long ANSWER_SECONDS = 5;
+    private static final long AWAY_MILLIS = 500;
+    /** In place of the stamp of a partition that is done without. */
+    private static final long AWAY = -1;
+
+    private static final long RETRY_NANOS = 2_000_000;
 
     private final CompletableFuture<Long> stamp = new CompletableFuture<>();
     private int unanswered = ClusterSpec.MEMBERS;
@@ -28,17 +41,30 @@ final class ToldStamp {
 
     private ToldStamp() {}
 
-    /** It may not be committed yet, and an idle partition passes it only {@link Inspector#demand on demand}. */
-    static long await(LoopThread loop, Inspector inspector) {
+    /**
+     * It may not be committed yet, and an idle partition passes it only {@link Inspector#demand on demand}. Every result that has been
+     * told is in the order log. So a partition that is away is waited for only if it has any of the accounts, whose transfers may not be.
+     */
+    static long await(LoopThread loop, Inspector inspector, Accounts needed) {
         Patience patience = new Patience(Patience.RECOVERY);
         do {
             List<CompletableFuture<Long>> asked = loop.call(() -> IntStream.range(0, partitions(inspector))
-                    .mapToObj(partition -> new ToldStamp().ask(inspector, partition))
+                    .mapToObj(partition -> askPartition(inspector, partition, needed))
                     .toList());
-            var stamps = asked.stream().mapToLong(loop::await).summaryStatistics();
+            List<Long> stamps = asked.stream().map(loop::await).toList();
             // The answers may have brought word of another partition.
-            if (!asked.isEmpty() && stamps.getMin() > 0 && asked.size() == loop.call(() -> partitions(inspector))) {
-                return stamps.getMax();
+            if (asked.isEmpty() || stamps.contains(0L) || asked.size() != loop.call(() -> partitions(inspector))) {
+                continue;
+            }
+            if (asked.size() == 1) {
+                return stamps.getFirst();
+            }
+            List<Long> present = stamps.stream().filter(stamp -> stamp != AWAY).toList();
+            long orderEnd = stamps.contains(AWAY)
+                    ? loop.await(loop.call(() -> new ToldStamp().ask(inspector, ClusterSpec.ORDER)))
+                    : AWAY;
+            if (orderEnd != 0 && !present.isEmpty()) {
+                return Math.max(orderEnd, awaitOrdered(loop, inspector, present));
             }
         } while (patience.waitMore(""));
         String refusal = loop.call(() -> RemoteCluster.refusal(inspector));
@@ -46,9 +72,49 @@ final class ToldStamp {
                 refusal.isEmpty() ? "a funds partition has fewer than two live members; see kestrel status" : refusal);
     }
 
+    /** A batch's results have its stamp in the order log, which may be later than its own. Any member that has applied it can tell. */
+    private static long awaitOrdered(LoopThread loop, Inspector inspector, List<Long> batchStamps) {
+        long latest = Collections.max(batchStamps);
+        CompletableFuture<Long> ordered = new CompletableFuture<>();
+        Set<String> asking = new HashSet<>();
+        Consumer<String> ask = member -> inspector.call(member, MessageType.ASK_LAST_STAMP, new Encoder(0), said -> {
+            asking.remove(member);
+            OrderReceipt receipt = said == null ? null : OrderReceipt.read(said);
+            if (receipt != null && receipt.stamp() > 0 && batchStamps.stream().allMatch(receipt::covers)) {
+                ordered.complete(Math.max(latest, receipt.stamp()));
+            } else if (receipt != null) {
+                // One of them may never commit.
+                inspector.demand(latest);
+            }
+        });
+        for (Patience patience = new Patience(Patience.RECOVERY);
+                !ordered.isDone();
+                LockSupport.parkNanos(RETRY_NANOS)) {
+            if (patience.isOver("")) {
+                throw new CommandException("the order log has no leader, or does not commit; see kestrel status");
+            }
+            loop.post(() -> inspector.spec().members(ClusterSpec.ORDER).stream()
+                    .filter(asking::add)
+                    .forEach(ask));
+        }
+        return ordered.join();
+    }
+
     private static int partitions(Inspector inspector) {
         Venue venue = inspector.venue();
         return venue == null ? 0 : venue.ownership().partitions();
+    }
+
+    private static CompletableFuture<Long> askPartition(Inspector inspector, int partition, Accounts needed) {
+        Venue venue = Objects.requireNonNull(inspector.venue());
+        CompletableFuture<Long> answer = new ToldStamp().ask(inspector, partition);
+        boolean isNeeded = partitions(inspector) == 1
+                || needed.mayBeIn(partition, venue.listing())
+                || needed.mayBeIn(partition, venue.ownership());
+        return isNeeded
+                ? answer
+                : answer.completeOnTimeout(0L, AWAY_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenApply(stamp -> stamp == 0 ? AWAY : stamp);
     }
 
     /** Gives zero without a majority. It does not wait for the third member. */

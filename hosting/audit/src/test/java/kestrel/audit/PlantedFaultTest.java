@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -80,7 +81,7 @@ class PlantedFaultTest {
 
             assertThat(report.violations()).isEmpty();
             assertThat(report.doubtful()).isZero();
-            assertThat(report.copies()).isEqualTo(14);
+            assertThat(report.copies()).isEqualTo(17);
             assertThat(report.transfers()).isEqualTo(3L * TestVenue.ACCOUNTS);
             assertThat(List.of(report.trades(), report.openOrders(), report.snapshots()))
                     .allMatch(count -> count > 5);
@@ -324,7 +325,11 @@ class PlantedFaultTest {
         };
 
         assertThat(violations.apply(0L)).isEmpty();
-        assertThat(violations.apply(1L)).isNotEmpty().allMatch(found -> found.contains("other amounts or fees"));
+        assertThat(violations.apply(1L))
+                .startsWith(
+                        "ledger: trade 1 of AAA-USD was made while the pair was halted",
+                        "ledger: trade 2 of AAA-USD has other amounts or fees than the pair's terms give")
+                .allMatch(found -> found.contains("other amounts or fees") || found.endsWith("was halted"));
     }
 
     @Test
@@ -373,13 +378,14 @@ class PlantedFaultTest {
         assertThat(checkLedger(stopped.apply(false), 1, advised).passed()).isTrue();
         assertThat(checkLedger(stopped.apply(false), 1, advised - Stamp.at(1)).passed())
                 .isFalse();
-        // Another partition may have accepted them, and not have heard.
-        assertThat(checkLedger(stopped.apply(true), 2).doubtful()).isEqualTo(doubtful.doubtful());
+        // Another partition may not have heard of the freezes, but the shard had heard of the halt.
+        long prompt = doubtful.trades() - doubtful.doubtful();
+        assertThat(checkLedger(stopped.apply(true), 2).violationCount()).isEqualTo(certain.trades() + prompt);
     }
 
     @Test
-    void anotherPartitionHasAMomentToHearOfAHaltAndItsLaterTradesAreInDoubt() {
-        Function<Long, Doctored> lasting = micros -> ledger(log -> {
+    void anotherPartitionHasAMomentToHearOfAFreezeAndNoneForAHalt() {
+        BiFunction<Boolean, Long, Doctored> lasting = (halted, micros) -> ledger(log -> {
             int first = firstTrades(log);
             Doctored.Entry trades = log.get(first);
             // It may have been away for an hour.
@@ -394,12 +400,18 @@ class PlantedFaultTest {
             Encoder terms = new Encoder();
             LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);
             TestVenue.LISTING.pairs().forEach(pair -> halts.pair(pair.withState(PairState.HALTED)));
-            log.add(first, new Doctored.Entry(trades.stamp(), terms, trades.cursor()));
+            Operation[] freezes = IntStream.rangeClosed(1, TestVenue.ACCOUNTS)
+                    .mapToObj(account -> new SetFrozen(account, true))
+                    .toArray(Operation[]::new);
+            log.add(
+                    first,
+                    halted ? new Doctored.Entry(trades.stamp(), terms, trades.cursor()) : operations(trades, freezes));
         });
 
-        AuditReport slow = checkLedger(lasting.apply(3_000_000L), 2);
+        AuditReport slow = checkLedger(lasting.apply(false, 3_000_000L), 2);
 
-        assertThat(checkLedger(lasting.apply(500_000L), 2).passed()).isTrue();
+        assertThat(checkLedger(lasting.apply(true, 0L), 2).violations()).anyMatch(said -> said.contains("was halted"));
+        assertThat(checkLedger(lasting.apply(false, 500_000L), 2).passed()).isTrue();
         assertThat(slow.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
         assertThat(slow.doubtful()).isPositive().isLessThan(slow.trades());
     }
@@ -507,7 +519,11 @@ class PlantedFaultTest {
             try {
                 return new Replayed(cut, states(cut));
             } catch (Overtaken e) {
+<<<<<<< HEAD
                 if (attempt == Audit.ATTEMPTS) {
+=======
+                if (attempt == 4) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     throw e;
                 }
                 TestVenue.awaitRest(cluster);
@@ -528,7 +544,11 @@ class PlantedFaultTest {
         ledger.readTo(cut);
         return new Reconciliation.States(
                 IntStream.range(0, TestVenue.LISTING.partitions())
-                        .mapToObj(partition -> FundsReplay.run(cut, reach, findings, partition))
+                        .mapToObj(partition -> FundsReplay.run(
+                                cut.at(OrderReplay.run(cut, reach, findings).get(partition)),
+                                reach,
+                                findings,
+                                partition))
                         .toList(),
                 IntStream.range(0, SHARDS)
                         .mapToObj(shard -> DerivedReplay.run(cut, reach, findings, shard, MatchingMachine::new))

@@ -10,6 +10,7 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
+import kestrel.protocol.Enrolment;
 import kestrel.protocol.History;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Words;
@@ -57,6 +58,11 @@ public record ClusterFile(
                     && (member.endpoints().fix() != null || member.endpoints().http() != null)) {
                 throw new CommandException(member.name() + ": only gateways have fix and http");
             }
+        }
+        members = OrderMembers.addIfMissing(members);
+        long orderMembers = members.stream().filter(ProcessSpec::keepsOrderLog).count();
+        if (orderMembers != 0 && orderMembers != ClusterSpec.MEMBERS) {
+            throw new CommandException("the order log needs exactly three processes");
         }
         // The spec checks the funds partitions and that names differ.
         var _ = new ClusterSpec(id, "", members, tuning);
@@ -123,8 +129,8 @@ public record ClusterFile(
         tuning.overrides().forEach((key, value) -> toml.append(Words.of(key) + " = " + value + "\n"));
         for (ProcessSpec member : members) {
             toml.append("\n[[process]]\nname = \"" + member.name() + "\"\n");
-            toml.append("role = \"" + Words.of(member.role()) + "\"\n");
-            if (member.role() == Role.FUNDS) {
+            toml.append("role = \"" + member.roleName() + "\"\n");
+            if (member.role() == Role.FUNDS && !member.keepsOrderLog()) {
                 toml.append("partition = " + member.partition() + "\n");
             }
             toml.append("address = \"" + member.address() + "\"\n");
@@ -149,16 +155,19 @@ public record ClusterFile(
 
     private static ProcessSpec readMember(TomlFile toml) {
         toml.only("name", "role", "partition", "address", "zone", "client_address", "fix", "http", "metrics");
-        Role role = Arrays.stream(Role.values())
-                .filter(candidate -> Words.of(candidate).equals(toml.text("role")))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("unknown role " + toml.text("role")));
+        boolean orders = toml.text("role").equals(Enrolment.ORDER_ROLE);
+        Role role = orders
+                ? Role.FUNDS
+                : Arrays.stream(Role.values())
+                        .filter(candidate -> Words.of(candidate).equals(toml.text("role")))
+                        .findFirst()
+                        .orElseThrow(() -> new CommandException("unknown role " + toml.text("role")));
         Address address = Address.parse(toml.text("address"));
         return new ProcessSpec(
                 toml.text("name"),
                 role,
                 address,
-                role == Role.FUNDS ? toml.count("partition") : 0,
+                orders ? ClusterSpec.ORDER : role == Role.FUNDS ? toml.count("partition") : 0,
                 optionalAddress(toml, "client_address"),
                 toml.has("zone") ? toml.text("zone") : address.host(),
                 new Endpoints(

@@ -103,7 +103,7 @@ public final class ClusterPlan {
         require(gateways >= 1 && gateways <= 1000, "gateways must be from 1 to 1000");
         require(spares >= 0 && spares <= 1000, "spares must be from 0 to 1000");
         Map<Role, Integer> counts = new LinkedHashMap<>();
-        counts.put(Role.FUNDS, ClusterSpec.MEMBERS * partitions);
+        counts.put(Role.FUNDS, ClusterSpec.MEMBERS * (partitions > 1 ? partitions + 1 : 1));
         counts.put(Role.MATCHING, matching);
         counts.put(Role.SETTLEMENT, 2);
         counts.put(Role.GATEWAY, gateways);
@@ -114,11 +114,11 @@ public final class ClusterPlan {
         int firstHttp = gateways + processes;
         int firstFix = firstHttp + gateways;
         int firstMetrics = firstFix + gateways;
-        Map<String, String> chosen = chooseHosts(counts);
+        Map<String, String> chosen = chooseHosts(counts, partitions);
         List<ProcessSpec> members = new ArrayList<>();
         counts.forEach((role, count) -> {
             for (int i = 0; i < count; i++) {
-                String name = name(role, i);
+                String name = name(role, i, partitions);
                 String host = Objects.requireNonNull(chosen.get(name));
                 require(host.matches("[A-Za-z0-9_.:-]+"), "'" + host + "' is not a host name or address");
                 require(zone(host).matches("[A-Za-z0-9_.:-]+"), "'" + zone(host) + "' is not a zone name");
@@ -126,7 +126,9 @@ public final class ClusterPlan {
                         name,
                         role,
                         new Address(host, port[gateways + members.size()]),
-                        role == Role.FUNDS ? i / ClusterSpec.MEMBERS : 0,
+                        role != Role.FUNDS
+                                ? 0
+                                : i / ClusterSpec.MEMBERS < partitions ? i / ClusterSpec.MEMBERS : ClusterSpec.ORDER,
                         role == Role.GATEWAY ? new Address(host, port[i]) : null,
                         zone(host),
                         new Endpoints(
@@ -154,7 +156,7 @@ public final class ClusterPlan {
     }
 
     /** Copies of one log choose first, while every zone still has a free host. */
-    private Map<String, String> chooseHosts(Map<Role, Integer> counts) {
+    private Map<String, String> chooseHosts(Map<Role, Integer> counts, int partitions) {
         HostChooser chooser = new HostChooser(hosts, this::zone);
         hostOf.values().forEach(chooser::reserve);
         Map<String, String> chosen = new HashMap<>();
@@ -162,7 +164,7 @@ public final class ClusterPlan {
             int groupSize = role == Role.FUNDS ? ClusterSpec.MEMBERS : 2 * MAX_SHARDS;
             boolean copies = role == Role.FUNDS || role == Role.SETTLEMENT;
             IntStream.range(0, counts.getOrDefault(role, 0))
-                    .mapToObj(i -> name(role, i))
+                    .mapToObj(i -> name(role, i, partitions))
                     .gather(Gatherers.windowFixed(groupSize))
                     .forEach(group -> chosen.putAll(chooser.choose(group, hostOf, copies)));
         }
@@ -173,8 +175,10 @@ public final class ClusterPlan {
         return zoneOf.getOrDefault(host, host);
     }
 
-    private static String name(Role role, int index) {
-        return Words.of(role) + "-" + index;
+    /** The order log's members follow those of the partitions. */
+    private static String name(Role role, int index, int partitions) {
+        int beyond = index - ClusterSpec.MEMBERS * partitions;
+        return role == Role.FUNDS && beyond >= 0 ? OrderMembers.name(beyond) : Words.of(role) + "-" + index;
     }
 
     private int[] runOfPorts(int count) {

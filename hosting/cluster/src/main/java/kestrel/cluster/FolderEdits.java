@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -32,6 +33,7 @@ public final class FolderEdits {
     public static final int PORTS = 5;
 
     private static final String SECRET = "cluster.toml";
+    private static final String FOLLOWED_SECRET = SecretFile.FOLLOWED + ".toml";
     private static final String FOLLOWED = FollowedFile.CREDENTIAL + ".toml";
     private static final String FOLLOWED_SECRET = FollowedFile.LATER_SECRET + ".toml";
 
@@ -64,7 +66,8 @@ public final class FolderEdits {
                 Stream.concat(folder.members().stream(), others.stream()).toList();
         Set<String> names = all.stream().map(ProcessSpec::name).collect(Collectors.toSet());
         String name = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> Words.of(role) + "-" + index)
+                .mapToObj(index ->
+                        partition == ClusterSpec.ORDER ? OrderMembers.name(index) : Words.of(role) + "-" + index)
                 .filter(free -> !names.contains(free))
                 .findFirst()
                 .orElseThrow();
@@ -115,7 +118,7 @@ public final class FolderEdits {
         return kept;
     }
 
-    private static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
+    static ProcessSpec laidOut(String name, Role role, int partition, Address first, String zone) {
         String host = first.host();
         int port = first.port();
         boolean gateway = role == Role.GATEWAY;
@@ -173,7 +176,10 @@ public final class FolderEdits {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
             new Predecessors(folder).copyTo(backup, false);
+<<<<<<< HEAD
             new InheritanceFile(folder).copyWithoutKeysTo(backup);
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

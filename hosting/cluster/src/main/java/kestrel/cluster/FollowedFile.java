@@ -6,7 +6,11 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+<<<<<<< HEAD
 import kestrel.pipeline.health.Hole;
+=======
+import java.util.function.Supplier;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -15,16 +19,16 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.replication.site.SiteSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code credentials/followed.toml} holds: how a standby reaches the site that it follows.
  *
- * @param secret the followed site's
- * @param origin its first secret, by which its folder is known
  * @param members its funds members
  * @param twins the standby's own placement, which must not change with its addresses. Empty in an earlier release's file
  * @param ledgerGaps as in {@link SiteSpec.Standby}
  */
+<<<<<<< HEAD
 record FollowedFile(
         long pairing,
         String witness,
@@ -33,6 +37,9 @@ record FollowedFile(
         List<ProcessSpec> members,
         List<List<String>> twins,
         List<Hole> ledgerGaps) {
+=======
+record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     static final String CREDENTIAL = "followed";
     /** A copy of the followed site's {@link SecretFile}, once that has changed its secret. */
     static final String LATER_SECRET = "followed-secret";
@@ -41,6 +48,7 @@ record FollowedFile(
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
+<<<<<<< HEAD
             toml.only("version", "pairing", "witness", "secret", "origin", "member", "twins", LEDGER_GAP);
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
@@ -58,6 +66,13 @@ record FollowedFile(
                                     .map(FollowedFile::readGap)
                                     .toList()
                             : List.of());
+=======
+            toml.only("version", "pairing", "witness", "member");
+            return new FollowedFile(
+                    HexFormat.fromHexDigitsToLong(toml.text("pairing")),
+                    toml.text("witness"),
+                    toml.tables("member").stream().map(FollowedFile::readMember).toList());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         });
     }
 
@@ -74,7 +89,7 @@ record FollowedFile(
     }
 
     /** For a funds member of any site. */
-    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
+    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own, @Nullable Supplier<Secrets> watched) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
         if (folder.file().site() == 0) {
             return new SiteSpec(witnesses, folder.file().history(), null);
@@ -88,7 +103,11 @@ record FollowedFile(
                         file.pairing,
                         new ClusterSpec(
                                 own.id(),
+<<<<<<< HEAD
                                 folder.followedSecrets(),
+=======
+                                watched == null ? SecretFile.ofFollowed(folder).read() : watched,
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
@@ -103,9 +122,7 @@ record FollowedFile(
                 version = %s
                 pairing = "%016x"
                 witness = "%s"
-                secret = "%s"
-                origin = "%s"
-                """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
+                """.formatted(TomlFile.VERSION, pairing, witness));
         for (ProcessSpec member : members) {
             toml.append("""
 

@@ -31,15 +31,9 @@ public final class JvmOptions {
             -XX:Tier3InvocationThreshold=2000
             -XX:Tier3MinInvocationThreshold=1000
             -XX:Tier3CompileThreshold=20000
-            # Netty would otherwise generate code to allocate its buffers, and load the flight recorder.
-            --sun-misc-unsafe-memory-access=allow
+            # Netty would otherwise load the flight recorder.
             -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);
-
-    private static final String MANY_SOCKETS = """
-            # Netty would otherwise make an object for each read and write of a socket.
-            --sun-misc-unsafe-memory-access=allow
-            """;
 
     /** The JDK's code that generates classes. */
     private static final List<String> HOT_WITHOUT_A_CACHE = List.of(
@@ -59,7 +53,7 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
-        return of(role) + (role == Role.GATEWAY ? MANY_SOCKETS : "") + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
+        return of(role) + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
     /** Whether a process of this role puts off the optimising compiler. */
@@ -126,6 +120,13 @@ public final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
+<<<<<<< HEAD
                 """.formatted(heap, young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+=======
+                # Netty would otherwise make an object for each read and write, and generate code to allocate its buffers.
+                --sun-misc-unsafe-memory-access=allow
+                """.formatted(
+                        holdsAccounts ? "25g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 }

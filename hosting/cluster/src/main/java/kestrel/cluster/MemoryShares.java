@@ -42,12 +42,12 @@ final class MemoryShares {
     static long ofThisHost(ProcessSpec process, List<ProcessSpec> members) {
         List<Role> neighbours = members.stream()
                 .filter(member -> shareHost(member.address(), process.address()))
-                .map(ProcessSpec::role)
+                .map(MemoryShares::sizedAs)
                 .toList();
         // Processes that meet on loopback are in one container, if in any. Others may have a limit each.
         return neighbours.size() == 1
                 ? 0
-                : of(process.role(), neighbours, process.address().isLoopback() ? limitBytes() : physicalBytes());
+                : of(sizedAs(process), neighbours, process.address().isLoopback() ? limitBytes() : physicalBytes());
     }
 
     /** {@code roles} has an entry for each process on the host. */
@@ -62,6 +62,11 @@ final class MemoryShares {
         double scale = Math.max(0, hostBytes * USABLE - fixed) / Math.max(1, tables);
         Need need = Need.of(role);
         return scale >= 1 ? 0 : Math.max(need.fixedBytes, UNTABLED_BYTES) + (long) (need.tableBytes * scale);
+    }
+
+    /** The order log has no tables to speak of. */
+    private static Role sizedAs(ProcessSpec process) {
+        return process.keepsOrderLog() ? Role.GATEWAY : process.role();
     }
 
     private static long count(List<Role> roles, Role role) {

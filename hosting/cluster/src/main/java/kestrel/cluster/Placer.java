@@ -91,7 +91,7 @@ public final class Placer {
 
     static List<String> weakSpots(ClusterSpec spec, int lanes) {
         List<List<String>> groups = new ArrayList<>();
-        IntStream.range(0, spec.partitions()).mapToObj(spec::members).forEach(groups::add);
+        spec.groups().stream().map(spec::members).forEach(groups::add);
         groups.addAll(place(spec.processes(), lanes).twins());
         Set<String> spots = new LinkedHashSet<>();
         for (List<String> group : groups) {

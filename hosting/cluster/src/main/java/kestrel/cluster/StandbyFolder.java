@@ -17,6 +17,7 @@ import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
+import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;
@@ -133,6 +134,7 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
+<<<<<<< HEAD
                 new FollowedFile(
                                 pairing,
                                 witness.name(),
@@ -142,6 +144,10 @@ public final class StandbyFolder {
                                 twins(standby),
                                 List.of())
                         .write(standby);
+=======
+                SecretFile.ofFollowed(standby).write(secrets);
+                new FollowedFile(pairing, witness.name(), funds).write(standby);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 fill.accept(standby);
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
@@ -192,7 +198,8 @@ public final class StandbyFolder {
     private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {
         return promoted.file().site() > other.file().site()
                 && other.file().id() == promoted.file().id()
-                && FollowedFile.read(promoted)
+                && SecretFile.ofFollowed(promoted)
+                        .read()
                         .origin()
                         .equals(other.spec().secret().get().origin());
     }
@@ -217,6 +224,6 @@ public final class StandbyFolder {
         plan.matching = Math.max(Placement.TWINS, count.applyAsInt(Role.MATCHING));
         plan.gateways = count.applyAsInt(Role.GATEWAY);
         plan.spares = count.applyAsInt(Role.SPARE);
-        return plan.members(count.applyAsInt(Role.FUNDS) / ClusterSpec.MEMBERS);
+        return plan.members(new ClusterSpec(0, "", processes, Tuning.DEFAULT).partitions());
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import kestrel.log.Folder;
 import kestrel.node.Defect;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Disk;
@@ -37,7 +38,7 @@ class ClusterFolderTest {
         assertThat(opened.file()).isEqualTo(created.file());
         assertThat(opened.members(Role.FUNDS))
                 .extracting(ProcessSpec::partition)
-                .containsExactly(0, 0, 0, 1, 1, 1);
+                .containsExactly(0, 0, 0, 1, 1, 1, ClusterSpec.ORDER, ClusterSpec.ORDER, ClusterSpec.ORDER);
         assertThat(opened.operator().secret()).isNotEqualTo(opened.trader().secret());
         assertThat(Files.getPosixFilePermissions(path.resolve("credentials/operator.toml")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));

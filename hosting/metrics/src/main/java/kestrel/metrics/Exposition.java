@@ -22,6 +22,7 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.health.Vitals.Reading;
 import kestrel.protocol.Words;
+import kestrel.state.ChunkPool;
 import org.jspecify.annotations.Nullable;
 
 /** One page of metrics in Prometheus's text format. */
@@ -110,10 +111,9 @@ final class Exposition {
                         Double.parseDouble(line.replaceAll("\\D", "")) * 1024);
             }
         }
-        Runtime jvm = Runtime.getRuntime();
-        add("kestrel_heap_used_bytes", "Heap in use, garbage included.", (double)
-                (jvm.totalMemory() - jvm.freeMemory()));
-        add("kestrel_heap_limit_bytes", "The heap's limit.", (double) jvm.maxMemory());
+        add("kestrel_heap_used_bytes", "Heap and tables in use, garbage included.", (double) ChunkPool.usedBytes());
+        add("kestrel_heap_limit_bytes", "The heap's limit.", (double)
+                Runtime.getRuntime().maxMemory());
     }
 
     private void add(String name, String help, double value) {

@@ -48,7 +48,7 @@ final class MachineVitals {
         if (twin.isLive()) {
             long count = 0;
             for (Pair pair : pairs) {
-                count += countOf.applyAsLong(pair.id());
+                count += pair.hasPredecessor() ? 0 : countOf.applyAsLong(pair.id());
             }
             out.add(vital, twin.store().service(), count);
         }

@@ -14,7 +14,6 @@ import kestrel.log.HistoryTags;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.HostVitals;
-import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.health.Health;
@@ -172,7 +171,9 @@ final class Services implements Agent {
         if (replica != null) {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
             HostVitals.reportDenials(host, out);
-            replica.siteStatus().report(out);
+            if (replica.partition() == 0) {
+                replica.siteStatus().report(out);
+            }
         }
         for (Source source : host.sources()) {
             if (source instanceof DerivedService twin) {
@@ -206,7 +207,7 @@ final class Services implements Agent {
         deadline = Math.min(deadline, host.upstreams().step(nowNanos));
         if (nowNanos >= healthAt
                 || (twins != null && twins.liveCount() != health.liveServices().size())) {
-            healthAt = Upkeep.nextTick(nowNanos);
+            healthAt = host.nextTick(nowNanos);
             reportHealth();
             host.watchArchive(nowNanos);
         }
@@ -233,7 +234,7 @@ final class Services implements Agent {
         Venue venue = leaders.venue();
         host.setStalled(venue == null
                 || !IntStream.range(0, venue.listing().partitions()).allMatch(this::isLed)
-                || (venue.listing().partitions() > 1 && host.mesh().spec().hasOrderLog() && !isLed(ClusterSpec.ORDER)));
+                || (venue.listing().partitions() > 1 && !isLed(ClusterSpec.ORDER)));
         Health now = twins == null
                 ? new Health(diskShort, List.of(), List.of(), false, condition.sickness())
                 : new Health(

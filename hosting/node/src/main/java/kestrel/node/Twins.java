@@ -24,7 +24,6 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.replication.LaneReaders;
 import kestrel.state.DerivedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +35,10 @@ final class Twins implements Agent {
     private final Leaders leaders;
     private final Archive archive;
     private final Historian historian;
-    private final Shifts shifts;
+    private final ShardScheduler scheduler;
     private final Quirks quirks;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
-    /** By index, how far the twins that have been deleted had got. */
-    private final Map<Integer, Long> formerEnds = new TreeMap<>();
 
     private DerivedService[] services = {};
     private long version = -1;
@@ -53,7 +50,7 @@ final class Twins implements Agent {
         this.leaders = leaders;
         this.archive = archive;
         this.quirks = quirks;
-        shifts = new Shifts(host, quirks.hastyHelper());
+        scheduler = new ShardScheduler(host, quirks.hastyHelper());
         host.mesh().onCall(MessageType.OFFER_COPY, (question, answer) -> {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().flag(service != null && service.onOffer(question.text())));
@@ -67,11 +64,14 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
+<<<<<<< HEAD
         host.mesh()
                 .onCall(
                         MessageType.ASK_UNCROSS,
                         (question, answer) -> answer.accept(uncrossOf(byIndex.get(question.count()))));
         host.mesh().onCall(MessageType.ASK_RESULTS_END, (_, answer) -> answer.accept(ends().write()));
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {
@@ -160,21 +160,12 @@ final class Twins implements Agent {
         if (!handovers.isEmpty()) {
             handOver(nowNanos);
         }
-        return shifts.stepAwaited(nowNanos);
+        return scheduler.stepAwaited(nowNanos);
     }
 
     /** The part of a turn that no client waits for. */
     long work(long nowNanos) {
-        return Math.min(shifts.stepStandbys(nowNanos), historian.step(nowNanos));
-    }
-
-    private LaneReaders.Bound ends() {
-        List<Long> ends = new ArrayList<>();
-        for (int index = 0; index < settlementIndex; index++) {
-            DerivedService twin = byIndex.get(index);
-            ends.add(Math.max(twin == null ? 0 : twin.furthest(), formerEnds.getOrDefault(index, 0L)));
-        }
-        return new LaneReaders.Bound(0, ends);
+        return Math.min(scheduler.stepStandbys(nowNanos), historian.step(nowNanos));
     }
 
     private void place(Venue venue) {
@@ -199,7 +190,7 @@ final class Twins implements Agent {
 
     private void listServices() {
         services = byIndex.values().toArray(DerivedService[]::new);
-        shifts.use(services, byIndex.containsKey(settlementIndex));
+        scheduler.use(services, byIndex.containsKey(settlementIndex));
     }
 
     private boolean hasFiles(String service) {
@@ -213,7 +204,6 @@ final class Twins implements Agent {
                 DerivedService retired = Objects.requireNonNull(byIndex.remove(index));
                 host.platform()
                         .note(retired.store().service() + " has moved, and its twins are whole; deleting it here");
-                formerEnds.merge(index, retired.furthest(), Math::max);
                 retired.delete();
                 listServices();
             }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.log.Block;
@@ -13,7 +13,11 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.Store;
+<<<<<<< HEAD
 import kestrel.protocol.Stamp;
+=======
+import org.jspecify.annotations.Nullable;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 /** What a funds log had committed when its site stopped, as its members' disks and its archive show it. */
 final class AbandonedLog {
@@ -54,17 +58,38 @@ final class AbandonedLog {
         committed = Collections.max(reaches, Comparator.comparingLong(Reach::stamp));
     }
 
-    /** Gives each committed entry after a place. */
-    void read(Cursor from, Consumer<Entry> entries) {
+    /** A place from which every entry after a stamp follows. */
+    Cursor before(long stamp) {
+        for (Segments log : List.of(committed.log, archived)) {
+            for (long start : log.starts().descendingSet()) {
+                Cursor from = log.startCursor(start);
+                Reader first = from == null ? null : new Reader(List.of(log), from);
+                if (from != null && first != null && first.next() && first.entry.stamp() <= stamp) {
+                    return from;
+                }
+            }
+        }
+        return Cursor.START;
+    }
+
+    /** Gives each committed entry after a place, and then null. An entry is valid until the next is asked for. */
+    Supplier<@Nullable Entry> read(Cursor from) {
         // The archive is whole, but may end sooner, so it serves only what the member has trimmed or cannot read.
         Reader reader = new Reader(List.of(committed.log, archived), from);
+<<<<<<< HEAD
         while (reader.at.position() < committed.end.position()) {
+=======
+        return () -> {
+            if (reader.at.position() >= committed.end) {
+                return null;
+            }
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             if (!reader.next()) {
                 throw new CommandException("neither the old site's funds log nor its archive can be read at position "
                         + reader.at.position() + "; copy its archive into the old folder");
             }
-            entries.accept(reader.entry);
-        }
+            return reader.entry;
+        };
     }
 
     /** Such a log may be an older copy, or the one that init wrote, and then shows nothing of what its member had. */

@@ -15,6 +15,7 @@ import kestrel.log.Folder;
 import kestrel.log.Proof;
 import kestrel.log.Remainder;
 import kestrel.log.Segments;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
@@ -104,7 +105,9 @@ final class ArchiveCopies {
     }
 
     private boolean isPossibleStamp(long stamp) {
-        return stamp > 0 && stamp < LATEST_STAMP && Stamp.partition(stamp) == partition;
+        return stamp > 0
+                && stamp < LATEST_STAMP
+                && (partition == ClusterSpec.ORDER || Stamp.partition(stamp) == partition);
     }
 
     /** Stamps rise along a log, so files that lie wholly after an entry of their own history have later ones. */

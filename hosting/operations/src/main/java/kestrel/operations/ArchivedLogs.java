@@ -20,6 +20,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.HistoryTags;
 import kestrel.log.Remainder;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Disk;
 import kestrel.protocol.Decoder;
@@ -27,9 +28,11 @@ import kestrel.protocol.History;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
+import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.SplitPartition;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.OrderMachine;
 import kestrel.replication.Reliance;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchivedLogs {
     /** The entry of one partition's log from which another's goes on. */
-    record Fork(int partition, int from, long stamp, Cursor end) {}
+    record Fork(int partition, int from, long stamp, Cursor end, boolean ordered) {}
 
     /** How far the archives carry one partition. It is given the entries in turn. */
     static final class Stretch {
@@ -59,6 +62,10 @@ final class ArchivedLogs {
         private long reliesOnFirst;
         private boolean namesReliance;
         private boolean exported;
+        /** Whether its batches now reach the lanes through the order log, and the stamp of any handover in it. */
+        private boolean ordered;
+
+        private long handoverStamp;
         private Remainder remainder = Remainder.NOTHING;
 
         private Stretch(Cursor from, long wholeStamp) {
@@ -91,7 +98,7 @@ final class ArchivedLogs {
             end = after;
             endStamp = entryStamp;
             batch.read(payload, taken);
-            if (IntStream.range(0, batch.laneLimit())
+            if (IntStream.rangeClosed(0, transferLane)
                     .anyMatch(lane -> batch.slice(lane).hasRemaining())) {
                 workStamp = entryStamp;
             }
@@ -103,6 +110,10 @@ final class ArchivedLogs {
             reliesOnAll = namesReliance ? Math.max(reliesOnAll, relied) : entryStamp;
             namesReliance |= relied != Reliance.NONE;
             reliesOnFirst = Math.max(reliesOnFirst, batch.relies(Reliance.FIRST));
+            if (SliceReader.isHandover(batch.slice(transferLane))) {
+                ordered = true;
+                handoverStamp = entryStamp;
+            }
             int forked = SliceReader.forkedPartition(batch.slice(transferLane));
             exported |= exportsPartition(batch.slice(transferLane));
             stamp = exported ? stamp : Math.max(stamp, entryStamp);
@@ -113,9 +124,9 @@ final class ArchivedLogs {
     /**
      * How far the archives carry a backup.
      *
-     * @param stamp every partition is whole up to this
+     * @param stamp all that had reached the lanes by this is there
      * @param lastStamp entries up to this are replayed. It is later only if nothing shows that a shorter log ever went on
-     * @param stretches by partition
+     * @param stretches by partition, with any order log under {@link ClusterSpec#ORDER}
      * @param found the forks in them, in order
      */
     record Reach(long stamp, long lastStamp, Map<Integer, Stretch> stretches, List<Fork> found) {
@@ -145,27 +156,30 @@ final class ArchivedLogs {
 
     /**
      * @param ends where a backup leaves each partition's log, having all entries up to {@code stamp}
+     * @param orderEnd the same for the order log, or null if the backup has none
      * @param history the one that the backup's cluster file names
      */
-    Reach reach(List<Cursor> ends, long stamp, int transferLane, long history) {
+    Reach reach(List<Cursor> ends, @Nullable Cursor orderEnd, long stamp, int transferLane, long history) {
         Map<Integer, Stretch> stretches = new TreeMap<>();
         NavigableMap<Integer, Fork> forks = new TreeMap<>();
         for (int partition = 0; partition < ends.size(); partition++) {
-            stretches.put(partition, follow(partition, ends.get(partition), stamp, transferLane, forks));
+            stretches.put(
+                    partition, follow(partition, ends.get(partition), stamp, orderEnd != null, transferLane, forks));
         }
         for (var next = forks.firstEntry(); next != null; next = forks.higherEntry(next.getKey())) {
             Fork fork = next.getValue();
-            long first = Split.firstStamp(fork.stamp, fork.partition, true);
-            stretches.put(fork.partition, follow(fork.partition, fork.end, first, transferLane, forks));
+            long first = Split.firstStamp(fork.stamp, fork.partition, !fork.ordered);
+            stretches.put(fork.partition, follow(fork.partition, fork.end, first, fork.ordered, transferLane, forks));
         }
+        long reached = stretches.values().stream().anyMatch(one -> one.ordered)
+                ? followOrderLog(orderEnd, stamp, transferLane, stretches)
+                : stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         NavigableSet<Long> histories = new TreeSet<>(List.of(History.UNKNOWN, history));
         stretches.values().forEach(one -> histories.addAll(one.restores.keySet()));
         requireEveryHistoryReached(tagsOf(histories));
         Set<Integer> ended = tagsOf(histories.headSet(histories.last()));
         stretches.forEach((partition, one) ->
                 one.remainder = reading(() -> copies(partition).remainderAfter(one.end, one.endStamp, ended)));
-        long reached =
-                stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         long beforeRestore = beforeUnsharedRestore(stretches);
         if (beforeRestore != Long.MAX_VALUE) {
             long shared = Math.min(reached, beforeRestore);
@@ -176,6 +190,37 @@ final class ArchivedLogs {
                 && stretches.values().stream()
                         .allMatch(one -> !one.stopsShort() && one.reliesOnAll <= reached && one.reliesOnFirst <= first);
         return new Reach(reached, standAlone ? Long.MAX_VALUE : reached, stretches, List.copyOf(forks.values()));
+    }
+
+    /**
+     * Adds the order log's stretch, and returns the stamp up to which it names only batches that the partitions' stretches have.
+     * So a partition that had been away for long costs the others nothing.
+     */
+    private long followOrderLog(@Nullable Cursor from, long stamp, int transferLane, Map<Integer, Stretch> stretches) {
+        long begun =
+                stretches.values().stream().mapToLong(one -> one.handoverStamp).reduce(stamp, Math::max);
+        long[] covered = {
+            stretches.values().stream()
+                    .filter(one -> !one.ordered)
+                    .mapToLong(Stretch::stamp)
+                    .min()
+                    .orElse(Long.MAX_VALUE)
+        };
+        Stretch order = new Stretch(from == null ? Cursor.START : from, begun);
+        read(ClusterSpec.ORDER, order.end, Long.MAX_VALUE, (entryStamp, payload, after) -> {
+            var _ = order.add(entryStamp, payload, after, transferLane);
+            for (long batchStamp : OrderMachine.batchStamps(order.batch.body())) {
+                Stretch source = stretches.get(Stamp.partition(batchStamp));
+                if (source == null || source.stamp < batchStamp) {
+                    covered[0] = Math.min(covered[0], entryStamp - 1);
+                }
+            }
+        });
+        // It has no work of its own, and none of it is kept beyond the stamp returned.
+        order.workStamp = 0;
+        order.reliesOnAll = 0;
+        stretches.put(ClusterSpec.ORDER, order);
+        return Math.min(covered[0], order.stamp);
     }
 
     private static Set<Integer> tagsOf(Set<Long> histories) {
@@ -225,12 +270,14 @@ final class ArchivedLogs {
         return before[0];
     }
 
-    private Stretch follow(int partition, Cursor from, long stamp, int transferLane, Map<Integer, Fork> forks) {
+    private Stretch follow(
+            int partition, Cursor from, long stamp, boolean ordered, int transferLane, Map<Integer, Fork> forks) {
         Stretch stretch = new Stretch(from, stamp);
+        stretch.ordered = ordered;
         read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
             int forked = stretch.add(entryStamp, payload, after, transferLane);
             if (forked != SliceReader.NO_FORK) {
-                forks.put(forked, new Fork(forked, partition, entryStamp, after));
+                forks.put(forked, new Fork(forked, partition, entryStamp, after, stretch.ordered));
             }
         });
         return stretch;

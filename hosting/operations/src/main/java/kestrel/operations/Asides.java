@@ -6,7 +6,6 @@ import java.util.Set;
 import kestrel.audit.Survey;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -56,11 +55,7 @@ public final class Asides {
         Wiring wiring = site.survey().wiring();
         int shard = shardOf(wiring, name);
         site.operate(new BringBack(shard));
-        long stamp = site.survey().copies(ServiceNames.funds(0)).stream()
-                .mapToLong(copy -> copy.status().watermark())
-                .max()
-                .orElseThrow();
-        site.demand(stamp);
+        long stamp = site.remote.currentSurvey().committedStamp();
         site.await("the shard to match what it kept", () -> {
             for (String twin : wiring.twins(shard)) {
                 if (haltedAt(site, twin, shard).orElse(0L) != 0) {

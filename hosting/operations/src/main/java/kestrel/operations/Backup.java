@@ -122,8 +122,7 @@ public final class Backup {
             Survey survey = site.remote.currentSurvey();
             long stamp = LongStream.concat(
                             backup.headers.values().stream().mapToLong(SnapshotHeader::stamp),
-                            IntStream.range(0, backup.partitions)
-                                    .boxed()
+                            backup.wiring.groups().stream()
                                     .flatMap(partition -> survey.copies(ServiceNames.funds(partition)).stream())
                                     .mapToLong(copy -> copy.status().watermark()))
                     .max()
@@ -134,8 +133,8 @@ public final class Backup {
             });
             Survey after = site.survey();
             return backup.finish(
-                    IntStream.range(0, backup.partitions)
-                            .mapToObj(partition -> new Prefix(
+                    backup.wiring.groups().stream()
+                            .map(partition -> new Prefix(
                                     furthest(after, ServiceNames.funds(partition))
                                             .status()
                                             .end(),
@@ -159,7 +158,11 @@ public final class Backup {
             return work.get();
         } catch (RuntimeException e) {
             DurableFiles.discard(path);
+<<<<<<< HEAD
             throw e instanceof Overtaken || e instanceof Violation || e instanceof Unreadable
+=======
+            throw e instanceof Overtaken || e instanceof Unreadable || e instanceof Violation
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     ? new CommandException("the backup could not be finished: " + e.getMessage(), e)
                     : e;
         }
@@ -187,8 +190,9 @@ public final class Backup {
     Manifest finish(List<Prefix> prefixes, long stamp, long wholeStamp) {
         int lanes = wiring.venue().listing().lanes();
         List<FeedbackCursors> feedback = new ArrayList<>();
-        for (int partition = 0; partition < partitions; partition++) {
-            feedback.add(copyFunds(partition, prefixes.get(partition), stamp));
+        FeedbackCursors ordered = wiring.hasOrderLog() ? copyFunds(partitions, prefixes.getLast(), stamp, null) : null;
+        for (int partition = partitions - 1; partition >= 0; partition--) {
+            feedback.add(copyFunds(partition, prefixes.get(partition), stamp, ordered));
         }
         for (int lane = 0; lane < lanes; lane++) {
             List<Cursor> needed = new ArrayList<>(List.of(
@@ -206,7 +210,8 @@ public final class Backup {
         copyLedger();
         requireSamePartitions(site.survey().wiring());
         List<ProcessSpec> members = site.processes().stream()
-                .filter(process -> process.role() != Role.FUNDS || process.partition() < partitions)
+                .filter(process ->
+                        process.role() != Role.FUNDS || wiring.groups().contains(process.partition()))
                 .toList();
         if (archive == null) {
             FolderEdits.save(site.folder, members, path);
@@ -296,13 +301,23 @@ public final class Backup {
                 + header.inputs().stream().mapToLong(Cursor::position).sum();
     }
 
-    /** Returns how far the partition has taken each shard's log by the end. */
-    private FeedbackCursors copyFunds(int partition, Prefix prefix, long stamp) {
-        String service = ServiceNames.funds(partition);
+    /**
+     * Copies one of the {@link Wiring#groups}, ahead of the parts so far. Returns how far it has taken its sources by the end.
+     *
+     * @param ordered how far any order log has taken each partition
+     */
+    private FeedbackCursors copyFunds(int input, Prefix prefix, long stamp, @Nullable FeedbackCursors ordered) {
+        String service = ServiceNames.funds(wiring.groups().get(input));
         SnapshotHeader own = header(service);
         List<Cursor> needed = new ArrayList<>(List.of(own.output()));
         IntStream.rangeClosed(0, wiring.shards())
-                .forEach(lane -> needed.add(wiring.inputCursor(lane, header(wiring.service(lane)), partition)));
+                .forEach(lane -> needed.add(wiring.inputCursor(lane, header(wiring.service(lane)), input)));
+        if (ordered != null && ordered.position(input) > 0) {
+            needed.add(ordered.cursor(input));
+        } else if (ordered != null) {
+            // The order log will start at the handover.
+            own.inputs().stream().skip(wiring.venue().listing().lanes()).forEach(needed::add);
+        }
 
         Cursor from = earliest(needed);
         FeedbackCursors feedback = new FeedbackCursors(own.inputs());
@@ -318,7 +333,7 @@ public final class Backup {
             prefix.tail().stream()
                     .filter(held -> held.stamp() <= stamp)
                     .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
-            parts.add(new Manifest.Part(service, withSnapshot.contains(service), from, files.end()));
+            parts.addFirst(new Manifest.Part(service, withSnapshot.contains(service), from, files.end()));
         }
         return feedback;
     }

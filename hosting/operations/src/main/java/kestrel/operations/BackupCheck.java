@@ -19,6 +19,7 @@ import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.MalformedException;
 import kestrel.runtime.FolderDisk;
 
@@ -71,7 +72,7 @@ final class BackupCheck {
                 throw new CommandException("the backup's " + part.service()
                         + " snapshot does not fit its log, which is of another history; use another backup");
             }
-            if (header.stamp() > manifest.stamp() || passesFunds(part, header, manifest.fundsEnds())) {
+            if (header.stamp() > manifest.stamp() || passesFunds(part, header, manifest)) {
                 throw new CommandException(
                         "the backup's " + part.service() + " snapshot is ahead of its funds logs; use another backup");
             }
@@ -79,12 +80,19 @@ final class BackupCheck {
     }
 
     /** A lane's stamp does not tell, since it also passes entries that have nothing for it. */
-    private static boolean passesFunds(Manifest.Part part, SnapshotHeader header, List<Cursor> ends) {
-        return !part.service().startsWith("funds-")
-                && !part.service().equals(ServiceNames.SETTLEMENT)
-                && IntStream.range(0, Math.min(header.inputs().size(), ends.size()))
-                        .anyMatch(partition -> header.input(partition).position()
-                                > ends.get(partition).position());
+    private static boolean passesFunds(Manifest.Part part, SnapshotHeader header, Manifest manifest) {
+        if (ServiceNames.isFunds(part.service()) || part.service().equals(ServiceNames.SETTLEMENT)) {
+            return false;
+        }
+        if (LaneCursors.isOrdered(header)) {
+            return header.inputs().getLast().position()
+                    > manifest.orderPart().map(order -> order.end().position()).orElse(0L);
+        }
+        List<Cursor> ends = manifest.fundsEnds();
+        return IntStream.range(0, Math.min(header.inputs().size(), ends.size()))
+                .filter(partition -> !LaneCursors.isHandedOver(header.input(partition)))
+                .anyMatch(partition ->
+                        header.input(partition).position() > ends.get(partition).position());
     }
 
     static SnapshotHeader header(Folder root, Manifest.Part part) {

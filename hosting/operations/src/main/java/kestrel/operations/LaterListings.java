@@ -28,8 +28,11 @@ final class LaterListings {
     /** The transfer lane's slice of a funds batch, or an entry of that lane. */
     void addSlice(Decoder entry) {
         for (SliceReader slice = new SliceReader().wrap(entry); slice.hasNext(); ) {
-            if (slice.next() == LaneRecord.OPERATION) {
+            LaneRecord kind = slice.next();
+            if (kind == LaneRecord.OPERATION) {
                 add(slice.operated().operation());
+            } else if (kind == LaneRecord.PAIR) {
+                add(slice.pair());
             }
         }
     }
@@ -39,8 +42,16 @@ final class LaterListings {
         ledger.wrap(entry).visit(stamp, (_, kind, record) -> {
             if (kind == LedgerRecord.OPERATION) {
                 add(record.operated().operation());
+            } else if (kind == LedgerRecord.PAIR) {
+                add(record.pair());
             }
         });
+    }
+
+    private void add(Pair relisted) {
+        if (relisted.hasPredecessor() && relisted.id() == listing.pairs().size()) {
+            listing = listing.with(relisted);
+        }
     }
 
     private void add(Operation operation) {

@@ -52,7 +52,11 @@ public final class Losses {
         REFERENCE,
         MAKER_FEE,
         TAKER_FEE,
+<<<<<<< HEAD
         TARGET_CLIENT_ORDER_ID
+=======
+        REBATE
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public static final String HEADER =
@@ -100,7 +104,11 @@ public final class Losses {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
+<<<<<<< HEAD
             if (kind == LaneRecord.REQUEST && withRequests && !kept.hasRequest(results)) {
+=======
+            if (kind == LaneRecord.REQUEST && withRequests && !results.request.isTriggered()) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE && !kept.hasTrade(results)) {
                 addTrade(stamp, asSettled(results.request, results.trade));
@@ -196,6 +204,7 @@ public final class Losses {
         settled.makerOrder = trade.makerOrder;
         settled.makerFee = trade.makerFee;
         settled.takerFee = trade.takerFee;
+        settled.rebate = trade.rebate;
         return settled;
     }
 
@@ -208,8 +217,9 @@ public final class Losses {
         row.put(Column.MAKER_ACCOUNT, trade.makerAccount);
         row.put(Column.MAKER_ORDER, trade.makerOrder);
         row.put(Column.DETAIL, Words.of(trade.takerSide));
-        row.put(Column.MAKER_FEE, fee(trade, trade.takerSide.opposite()));
-        row.put(Column.TAKER_FEE, fee(trade, trade.takerSide));
+        row.put(Column.MAKER_FEE, received(trade, trade.takerSide.opposite(), trade.makerFee));
+        row.put(Column.TAKER_FEE, received(trade, trade.takerSide, trade.takerFee));
+        row.put(Column.REBATE, received(trade, trade.takerSide, trade.rebate));
         add("trade", stamp, row);
     }
 
@@ -225,10 +235,10 @@ public final class Losses {
     }
 
     /** In the asset that the side receives. */
-    private BigDecimal fee(LedgerTrade trade, Side side) {
+    private BigDecimal received(LedgerTrade trade, Side side, long units) {
         return isListed(trade.pair)
-                ? amount(markets.pair(trade.pair).receivedAsset(side), trade.fee(side))
-                : BigDecimal.valueOf(trade.fee(side));
+                ? amount(markets.pair(trade.pair).receivedAsset(side), units)
+                : BigDecimal.valueOf(units);
     }
 
     private BigDecimal amount(int asset, long units) {

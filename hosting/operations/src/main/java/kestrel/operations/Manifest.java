@@ -6,8 +6,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.Map;
 import java.util.Optional;
+=======
+import java.util.Optional;
+import java.util.stream.Stream;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -27,7 +32,7 @@ import kestrel.protocol.operate.NoteBackup;
  *
  * @param stamp no funds entry in the backup is later
  * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
- * @param parts the funds partitions in order, then the services of the placement
+ * @param parts the funds partitions in order, any order log, then the services of the placement
  * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
  * @param earlierLedger its files from before the ledger's last gap
  * @param inventories by service, what its copies answered for in their archives
@@ -63,7 +68,25 @@ public record Manifest(
 
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
-        return fundsParts().stream().map(Part::end).toList();
+        return fundsParts().stream()
+                .filter(part -> !part.service().equals(ServiceNames.ORDER))
+                .map(Part::end)
+                .toList();
+    }
+
+    Optional<Part> orderPart() {
+        return parts.stream()
+                .filter(part -> part.service().equals(ServiceNames.ORDER))
+                .findFirst();
+    }
+
+    /** As {@link NoteBackup} has them. */
+    List<Long> endPositions() {
+        return Stream.concat(
+                        fundsEnds().stream().map(Cursor::position),
+                        orderPart().stream()
+                                .flatMap(part -> Stream.of(0L, part.end().position())))
+                .toList();
     }
 
     /** Of a backup that stands alone. */
@@ -79,7 +102,7 @@ public record Manifest(
     }
 
     NoteBackup note() {
-        return new NoteBackup(fundsEnds().stream().map(Cursor::position).toList());
+        return new NoteBackup(endPositions());
     }
 
     List<Part> fundsParts() {

@@ -26,6 +26,7 @@ import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Stamp;
@@ -192,9 +193,17 @@ final class OldSnapshots {
                 Cursor from = wiring.inputCursor(
                         lane, header, wiring.spec().process(member.process()).partition());
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
+<<<<<<< HEAD
                 from.write(question);
                 return !hasGapAfter(member.status(), from)
                         && site.remote
+=======
+                Cursor from = wiring.inputCursor(
+                        lane, header, wiring.spec().process(member.process()).partition());
+                from.write(question);
+                return LaneCursors.isHandedOver(from)
+                        || site.remote
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                                 .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
                                 .orElse(false);
             });

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
@@ -14,6 +15,7 @@ import kestrel.cluster.ProcessState;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
 import kestrel.log.RecordFile;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Decoder;
@@ -24,6 +26,10 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.CallOffPartition;
+<<<<<<< HEAD
+=======
+import kestrel.protocol.operate.Dismiss;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.operate.Enrol;
 
 /**
@@ -48,8 +54,9 @@ public final class Partitions {
      *
      * @param from the partition to split, or -1 for one that has the largest share of the accounts
      * @param places one for each member
+     * @param orderPlaces one for each member of the order log, which comes with the second partition
      */
-    public int add(int from, List<Growth.Place> places) {
+    public int add(int from, List<Growth.Place> places, List<Growth.Place> orderPlaces) {
         Venue venue = venue();
         Split pending = venue.placement().pendingSplit();
         Decoder unfinished = RecordFile.read(site.notes(), UNFINISHED_FILE);
@@ -57,7 +64,10 @@ public final class Partitions {
                 unfinished == null ? Integer.MAX_VALUE : unfinished.count(),
                 venue.listing().partitions());
         if (added == venue.listing().partitions()) {
-            AddPartition action = pending == null ? prepare(venue, from, places) : null;
+            AddPartition action = pending == null ? prepare(venue, from, places, orderPlaces) : null;
+            if (added == 1) {
+                enrolOrderMembers(venue);
+            }
             startMembers(added);
             awaitEnd(added, action == null ? venue.version() : begin(action));
         }
@@ -74,19 +84,25 @@ public final class Partitions {
         } else if (members(added).isEmpty()) {
             throw new CommandException("no funds partition is being added");
         }
-        List<ProcessSpec> members = members(added);
+        if (added == 1) {
+            members(ClusterSpec.ORDER).stream()
+                    .filter(member -> venue.placement().names(member.name()))
+                    .forEach(member -> site.operate(new Dismiss(member.name())));
+        }
+        List<ProcessSpec> members = newMembers(added);
         site.cluster.processes().stop(members.stream().map(ProcessSpec::name).toList());
         members.forEach(member -> DurableFiles.empty(site.folder.dataDir(member.name())));
         site.notes().disk().delete(UNFINISHED_FILE);
         FolderEdits.setMembers(
                 site.folder,
                 site.processes().stream()
-                        .filter(member -> member.role() != Role.FUNDS || member.partition() != added)
+                        .filter(member ->
+                                members.stream().noneMatch(gone -> gone.name().equals(member.name())))
                         .toList());
     }
 
     /** Puts the members in the cluster file, unless an earlier run has. */
-    private AddPartition prepare(Venue venue, int from, List<Growth.Place> places) {
+    private AddPartition prepare(Venue venue, int from, List<Growth.Place> places, List<Growth.Place> orderPlaces) {
         int added = venue.listing().partitions();
         List<ProcessSpec> all = new ArrayList<>(site.processes());
         if (all.stream().noneMatch(process -> process.role() == Role.FUNDS && process.partition() == added - 1)) {
@@ -97,6 +113,11 @@ public final class Partitions {
             members.add(FolderEdits.draft(
                     site.folder, all, Role.FUNDS, added, place.host(), place.zone(), place.basePort()));
             all.add(members.getLast());
+        }
+        for (Growth.Place place :
+                all.stream().noneMatch(ProcessSpec::keepsOrderLog) ? orderPlaces : List.<Growth.Place>of()) {
+            all.add(FolderEdits.draft(
+                    site.folder, all, Role.FUNDS, ClusterSpec.ORDER, place.host(), place.zone(), place.basePort()));
         }
         AddPartition action = new AddPartition(
                 from == -1 ? largest(venue.listing()) : from,
@@ -112,6 +133,7 @@ public final class Partitions {
         return action;
     }
 
+<<<<<<< HEAD
     /** A member that was replaced during an earlier try is still enrolled, perhaps elsewhere. */
     private Venue reenrol(AddPartition action, Venue venue) {
         Venue latest = venue;
@@ -122,10 +144,21 @@ public final class Partitions {
             }
         }
         return latest;
+=======
+    private void enrolOrderMembers(Venue venue) {
+        members(ClusterSpec.ORDER).stream()
+                .filter(member -> !venue.placement().names(member.name()))
+                .forEach(member -> site.operate(new Enrol(member.enrolment())));
+    }
+
+    private List<ProcessSpec> newMembers(int added) {
+        return Stream.concat(members(added).stream(), added == 1 ? members(ClusterSpec.ORDER).stream() : Stream.empty())
+                .toList();
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private void startMembers(int added) {
-        List<ProcessSpec> members = members(added);
+        List<ProcessSpec> members = newMembers(added);
         List<String> remote = new ArrayList<>();
         List<String> local = new ArrayList<>();
         members.forEach(member -> (ThisMachine.hosts(member) ? local : remote).add(member.name()));
@@ -139,11 +172,11 @@ public final class Partitions {
     /** Returns the venue version that it made. */
     private long begin(AddPartition action) {
         List<String> names =
-                members(action.added()).stream().map(ProcessSpec::name).toList();
+                newMembers(action.added()).stream().map(ProcessSpec::name).toList();
         site.await(
                 "the new members",
                 () -> site.cluster.status(names, STATUS_PATIENCE).stream()
-                        // Every shard would wait for a leader whose code is not compiled yet.
+                        // The accounts that move would wait for a leader whose code is not compiled yet.
                         .filter(state -> state.status() == null || state.isWarming())
                         .findFirst()
                         .map(state -> state.name() + (state.status() == null ? " does not answer" : " is warming up")));

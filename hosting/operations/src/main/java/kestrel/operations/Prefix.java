@@ -13,4 +13,9 @@ import kestrel.protocol.Encoder;
 record Prefix(long end, List<Held> tail) {
     /** An entry in memory. */
     record Held(long stamp, Encoder payload, Cursor after) {}
+
+    boolean holds(Cursor cursor) {
+        return cursor.position() <= end
+                || tail.stream().anyMatch(held -> held.after().equals(cursor));
+    }
 }

@@ -20,9 +20,12 @@ import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.Placer;
+<<<<<<< HEAD
 import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.node.Node;
@@ -59,6 +62,7 @@ public final class Restore {
     private final ArchivedLogs.Reach reach;
     private final long untilStamp;
     private long history;
+    private boolean neverOpened;
     private @Nullable ClusterFolder restored;
     private @Nullable Venue replaced;
     private Optional<String> doubt = Optional.empty();
@@ -85,6 +89,7 @@ public final class Restore {
         archived = new ArchivedLogs(archives, root.clusterId());
         ArchivedLogs.Reach all = archived.reach(
                 manifest.fundsEnds(),
+                manifest.orderPart().map(Manifest.Part::end).orElse(null),
                 manifest.stamp(),
                 saved.file().shards(),
                 saved.file().history());
@@ -137,7 +142,7 @@ public final class Restore {
             } else if (stretch.stamp() < lastWork) {
                 found.add(archive + " ends at " + Manifest.timeOf(stretch.stamp())
                         + ", and other partitions have later entries, up to " + Manifest.timeOf(lastWork)
-                        + (reach.lastStamp() > reach.stamp()
+                        + (reach.lastStamp() >= lastWork
                                 ? ". Those are kept, since they rest on nothing that it lacks"
                                 : ". Those are left out, since they may rest on what it lacks" + remedy));
             }
@@ -153,6 +158,11 @@ public final class Restore {
     /** The number of the history that {@link #into} began. */
     public long history() {
         return history;
+    }
+
+    /** Whether {@link #into} found that the backup's venue was itself restored, and had not ended the cluster before it. */
+    public boolean wasNeverOpened() {
+        return neverOpened;
     }
 
     /**
@@ -196,7 +206,7 @@ public final class Restore {
         }
         ClusterSpec spec = folder.spec();
         Wiring wiring = new Wiring(spec, venue);
-        for (int partition = 0; partition < spec.partitions(); partition++) {
+        for (int partition : spec.groups()) {
             List<String> members = spec.members(partition);
             for (String member : members.subList(1, members.size())) {
                 copy(folder.dataDir(members.getFirst()), ServiceNames.funds(partition), folder.dataDir(member), 0);
@@ -220,12 +230,20 @@ public final class Restore {
     private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys, boolean drill) {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
+<<<<<<< HEAD
         replaced = last;
+=======
+        neverOpened =
+                last.owesFence() && last.listing().history() == saved.file().history();
+        if (!drill) {
+            OldWitness.note(folder, last.sites());
+        }
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())
                 .withoutBackups()
-                .withBackup(manifest.fundsEnds().stream().map(Cursor::position).toList());
+                .withBackup(manifest.endPositions());
         long stamp = Math.max(
                 reach.stamp(), logs.stream().mapToLong(OfflineLog::stamp).max().orElseThrow());
         // Requests that are kept from after this are matched only now.
@@ -236,12 +254,16 @@ public final class Restore {
                 new SecureRandom());
         history = begun.number();
         folder.setHistory(history);
+        List<Origin> origins = new ArrayList<>(funds.origins());
+        if (folder.spec().hasOrderLog()) {
+            origins.add(funds.replayOrderLog(stamp, history));
+        }
         Venue inHistory =
                 last.withListing(last.listing().with(last.listing().standing().with(begun)));
         Venue cleared = new SetHalted(true)
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
                 .withSites(last.sites().alone())
-                .withPlacement(placement.withOrigins(inherit(folder, funds.origins())))
+                .withPlacement(placement.withOrigins(inherit(folder, origins)))
                 .owingFence(!drill)
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {

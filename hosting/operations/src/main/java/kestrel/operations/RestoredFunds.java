@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -26,6 +27,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.replication.OfflineLog;
+import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
@@ -73,6 +75,23 @@ final class RestoredFunds implements AutoCloseable {
         }
     }
 
+    /**
+     * For a venue of several partitions, once the folder has all members. The order log goes only as far as every partition covers it.
+     * Returns its origin.
+     */
+    Origin replayOrderLog(long afterStamp, long history) {
+        String member = folder.spec().members(ClusterSpec.ORDER).getFirst();
+        manifest.orderPart()
+                .ifPresent(part -> LogFiles.copyService(backup, part.service(), folder.dataDir(member), 0, spec.id()));
+        open(ServiceNames.ORDER, member, _ -> new OrderMachine());
+        if (reach.stretches().containsKey(ClusterSpec.ORDER)) {
+            extend(logs.size() - 1, ClusterSpec.ORDER, reach.stamp());
+        }
+        logs.removeLast().beginOrderHistory(afterStamp, history);
+        Cursor start = manifest.orderPart().map(Manifest.Part::start).orElse(Cursor.START);
+        return new Origin(ClusterSpec.ORDER, start.position(), start.chain());
+    }
+
     /** By partition. */
     List<OfflineLog> logs() {
         return List.copyOf(logs);
@@ -108,13 +127,16 @@ final class RestoredFunds implements AutoCloseable {
     }
 
     private void open(int partition, String member) {
+        open(ServiceNames.funds(partition), member, memory -> Machines.funds(memory, partition));
+    }
+
+    private void open(String service, String member, Function<Memory, ReplicatedMachine> machines) {
         Folder data = data(member);
-        String service = ServiceNames.funds(partition);
         String snapshot = Manifest.snapshotPath(data, service);
         Memory empty = new Memory();
         Restored<ReplicatedMachine> state = data.disk().exists(snapshot)
-                ? SnapshotFile.load(data, snapshot, memory -> Machines.funds(memory, partition))
-                : new Restored<>(Machines.funds(empty, partition), empty, SnapshotHeader.empty(0));
+                ? SnapshotFile.load(data, snapshot, machines)
+                : new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(0));
         files.add(new LogFiles(
                 Manifest.in(data, Store.logPath(service)), state.header().output(), spec.tuning(), true));
         logs.add(new OfflineLog(files.getLast().log, state));
@@ -147,6 +169,13 @@ final class RestoredFunds implements AutoCloseable {
                         .flatMap(name -> placement.enrolled().stream()
                                 .filter(process -> process.name().equals(name)))
                         .toList());
+        if (!spec.hasOrderLog()) {
+            added.put(
+                    ClusterSpec.ORDER,
+                    placement.enrolled().stream()
+                            .filter(process -> process.role().equals(Enrolment.ORDER_ROLE))
+                            .toList());
+        }
         Folder data = data(firstMember(fork));
         ToolWorker worker = new ToolWorker();
         SnapshotWriter writer = new SnapshotWriter(worker);

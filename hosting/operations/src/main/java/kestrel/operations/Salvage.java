@@ -28,10 +28,12 @@ import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
@@ -44,6 +46,7 @@ import kestrel.protocol.ledger.LedgerReader;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.replication.OfflineLog;
+import kestrel.replication.OrderMachine;
 
 /**
  * Works out the longest history that survives when a funds partition has lost two of its three logs, and what falls
@@ -54,6 +57,10 @@ public final class Salvage {
 
     /** A partition with one log left, which is known to be committed up to {@code commitStamp}, and ends at {@code lastStamp}. */
     public record Damaged(int partition, String survivor, long commitStamp, long lastStamp) {
+        public String group() {
+            return partition == ClusterSpec.ORDER ? "the order log" : "funds partition " + partition;
+        }
+
         public Instant end() {
             return Manifest.timeOf(lastStamp);
         }
@@ -73,6 +80,15 @@ public final class Salvage {
 
     /** For each lane, the batches whose loss its own log has shown. */
     private final Map<Integer, Set<Long>> listed = new HashMap<>();
+    /** For the batches from about the cut on, by their own stamps, those that the order log gave them. */
+    private final Map<Long, Long> orderedAt = new HashMap<>();
+
+    /** The order log's stamps for the batches with transfers that a damaged partition still has. */
+    private final Set<Long> survivingTransfers = new HashSet<>();
+
+    /** Whether the lanes have had their latest input from the order log. */
+    private boolean isOrdered;
+
     /** Everything later than this is dropped. */
     private long cut = Long.MAX_VALUE;
 
@@ -97,7 +113,7 @@ public final class Salvage {
         wiring = survey.wiring();
         derived = new DerivedLogs(site, survey);
         try {
-            for (int partition = 0; partition < survey.listing().partitions(); partition++) {
+            for (int partition : wiring.groups()) {
                 prefixes.add(examine(partition));
             }
             if (damaged.isEmpty()) {
@@ -109,9 +125,12 @@ public final class Salvage {
                 throw new CommandException(
                         "stop the gateways first, or the other partitions go on acknowledging what would be lost");
             }
+            if (wiring.hasOrderLog()) {
+                compareOrderLog();
+            }
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::compare);
             compareLedger();
-            IntStream.range(0, prefixes.size()).forEach(this::compareFeedback);
+            IntStream.range(0, survey.listing().partitions()).forEach(this::compareFeedback);
             losses = new Losses(fullListing());
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::listLane);
             listLedger();
@@ -153,7 +172,7 @@ public final class Salvage {
 
     /** Nothing that is kept is later. */
     private long keptStamp() {
-        LongStream committed = IntStream.range(0, prefixes.size())
+        LongStream committed = wiring.groups().stream()
                 .mapToLong(partition -> Backup.furthest(survey, ServiceNames.funds(partition))
                         .status()
                         .watermark());
@@ -232,6 +251,61 @@ public final class Salvage {
         }
     }
 
+    private Prefix prefix(int group) {
+        return prefixes.get(wiring.groups().indexOf(group));
+    }
+
+    /** The damaged logs that the lanes read themselves, and so bear witness to. */
+    private List<Damaged> feeders() {
+        return damaged.stream()
+                .filter(one -> isOrdered == (one.partition() == ClusterSpec.ORDER))
+                .toList();
+    }
+
+    /** Moves the cut before the first entry of the order log whose batch a partition's survivor lacks. */
+    private void compareOrderLog() {
+        SnapshotHeader start = derived.earliest(ServiceNames.ORDER);
+        FeedbackCursors cursors = new FeedbackCursors(start.inputs());
+        LongConsumer judge = stamp -> damaged.stream()
+                .filter(one -> one.partition() != ClusterSpec.ORDER
+                        && !prefix(one.partition()).holds(cursors.cursor(one.partition())))
+                .forEach(_ -> cutBefore(stamp));
+        judge.accept(start.stamp());
+        BatchReader entry = new BatchReader();
+        long commonStamp = commonStamp();
+        read(ClusterSpec.ORDER, start.output(), (stamp, payload, _) -> {
+            for (long batchStamp :
+                    OrderMachine.batchStamps(entry.read(payload, cursors).body())) {
+                if (stamp > commonStamp && stamp != batchStamp) {
+                    orderedAt.put(batchStamp, stamp);
+                }
+            }
+            int source = Stamp.partition(stamp);
+            if (entry.slice(wiring.shards()).hasRemaining() && prefix(source).holds(cursors.cursor(source))) {
+                survivingTransfers.add(stamp);
+            }
+            judge.accept(stamp);
+        });
+        // A survivor may be from before the first batch.
+        isOrdered = cursors.position(0) > 0 || damaged.stream().allMatch(one -> one.partition() == ClusterSpec.ORDER);
+    }
+
+    /** All that survives of a group's log from a cursor on. */
+    private void read(int group, Cursor from, Backup.Sink sink) {
+        Backup.read(site, ServiceNames.funds(group), from, prefix(group).end(), Long.MAX_VALUE, sink);
+        prefix(group).tail().forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
+    }
+
+    /**
+     * Whether the transfer lane's entry after the cut is listed from that lane. One whose batch survives is judged by that batch's own
+     * stamp instead, since a batch from before the cut is kept, and ordered afresh.
+     */
+    private boolean isKnownOnlyFromLane(long stamp) {
+        return !isOrdered
+                || (damaged.stream().anyMatch(one -> one.partition() == Stamp.partition(stamp))
+                        && !survivingTransfers.contains(stamp));
+    }
+
     /** Moves the cut before the first batch on which a lane and a survivor disagree. */
     private void compare(int lane) {
         ServiceStatus status = Backup.furthest(survey, wiring.service(lane)).status();
@@ -247,8 +321,8 @@ public final class Salvage {
         long passed = Math.max(status.watermark(), seen.isEmpty() ? 0 : seen.last());
         cutBeforeMissing(seen);
         // A leader that had been replaced may hold batches that never committed.
-        damaged.stream()
-                .flatMap(one -> prefixes.get(one.partition()).tail().stream())
+        feeders().stream()
+                .flatMap(one -> prefix(one.partition()).tail().stream())
                 .filter(entry -> entry.stamp() > first[0]
                         && entry.stamp() <= passed
                         && !seen.contains(entry.stamp())
@@ -296,12 +370,12 @@ public final class Salvage {
 
     /** Moves the cut before the first of these batches that its survivor lacks. */
     private void cutBeforeMissing(NavigableSet<Long> seen) {
-        for (Damaged one : damaged) {
-            Set<Long> held = prefixes.get(one.partition()).tail().stream()
+        for (Damaged one : feeders()) {
+            Set<Long> held = prefix(one.partition()).tail().stream()
                     .map(Prefix.Held::stamp)
                     .collect(Collectors.toSet());
             seen.tailSet(one.commitStamp(), false).stream()
-                    .filter(stamp -> Stamp.partition(stamp) == one.partition() && !held.contains(stamp))
+                    .filter(stamp -> (isOrdered || Stamp.partition(stamp) == one.partition()) && !held.contains(stamp))
                     .findFirst()
                     .ifPresent(this::cutBefore);
         }
@@ -318,7 +392,8 @@ public final class Salvage {
             return false;
         }
         while (reader.hasNext()) {
-            if (reader.next() != LaneRecord.RESUME) {
+            LaneRecord kind = reader.next();
+            if (kind != LaneRecord.RESUME && kind != LaneRecord.STRANDED) {
                 return true;
             }
         }
@@ -356,7 +431,7 @@ public final class Salvage {
         derived.readLane(lane, (stamp, entry, after) -> {
             if (stamp <= cut) {
                 keptLaneEnds.put(lane, after.position());
-            } else {
+            } else if (lane < wiring.shards() || isKnownOnlyFromLane(stamp)) {
                 listed.computeIfAbsent(lane, _ -> new HashSet<>()).add(stamp);
                 if (lane < wiring.shards()) {
                     losses.addResults(stamp, entry, kept);
@@ -371,7 +446,9 @@ public final class Salvage {
         LedgerReader reader = new LedgerReader();
         derived.readLedger(cut, (stamp, entry, _) -> {
             Set<Long> known = listed.computeIfAbsent(reader.wrap(entry).lane(), _ -> new HashSet<>());
-            if (stamp > cut && !known.contains(stamp)) {
+            if (stamp > cut
+                    && !known.contains(stamp)
+                    && (reader.lane() < wiring.shards() || isKnownOnlyFromLane(stamp))) {
                 reader.visit(stamp, losses::addSettled);
                 // The ledger has all of a transfer lane's batch, but of a shard's only the trades.
                 if (reader.lane() == wiring.shards()) {
@@ -383,25 +460,23 @@ public final class Salvage {
 
     /** Finds where the cut falls in a funds log, and lists what follows it and has reached no lane. */
     private void listFunds(int partition) {
-        String service = ServiceNames.funds(partition);
-        Cursor start = derived.snapshot(service, cut).output();
+        int group = wiring.groups().get(partition);
+        Cursor start = derived.snapshot(ServiceNames.funds(group), cut).output();
         keptEnds.add(start.position());
         Backup.Sink sink = (stamp, payload, after) -> {
             if (stamp <= cut) {
                 keptEnds.set(partition, after.position());
                 return;
             }
-            for (int lane = 0; lane <= wiring.shards(); lane++) {
+            long laneStamp = orderedAt.getOrDefault(stamp, stamp);
+            for (int lane = 0; group != ClusterSpec.ORDER && lane <= wiring.shards(); lane++) {
                 Decoder slice = new Decoder().wrap(payload.array(), payload.offset(), payload.remaining());
-                if (!listed.getOrDefault(lane, Set.of()).contains(stamp) && BatchReader.narrow(slice, lane)) {
+                if (!listed.getOrDefault(lane, Set.of()).contains(laneStamp) && BatchReader.narrow(slice, lane)) {
                     losses.addSlice(stamp, slice);
                 }
             }
         };
-        Backup.read(site, service, start, prefixes.get(partition).end(), Long.MAX_VALUE, sink);
-        prefixes.get(partition)
-                .tail()
-                .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
+        read(group, start, sink);
     }
 
     /** Whether a snapshot reflects nothing but the history that is kept. */
@@ -419,11 +494,10 @@ public final class Salvage {
                         .allMatch(partition -> isKept(partition, wiring.inputCursor(0, header, partition)));
     }
 
-    private boolean isKept(int partition, Cursor cursor) {
-        Prefix prefix = prefixes.get(partition);
-        return cursor.position() <= keptEnds.get(partition)
-                && (cursor.position() <= prefix.end()
-                        || prefix.tail().stream().anyMatch(held -> held.after().equals(cursor)));
+    private boolean isKept(int input, Cursor cursor) {
+        return LaneCursors.isHandedOver(cursor)
+                || (cursor.position() <= keptEnds.get(input)
+                        && prefixes.get(input).holds(cursor));
     }
 
     /** Otherwise what is kept would be a venue without the partition, beside a log for it. */

@@ -93,8 +93,12 @@ public final class ShardRebuild {
 
     private void seed(List<Integer> lanes, @Nullable Path backup, Folder scratch) {
         // Each funds log then has an entry after any snapshot, by which that is known to fit.
-        long stamp =
-                Backup.furthest(site.survey(), ServiceNames.funds(0)).status().watermark() + 1;
+        long stamp = Backup.furthest(
+                                site.survey(),
+                                ServiceNames.funds(wiring.groups().getLast()))
+                        .status()
+                        .watermark()
+                + 1;
         site.await("every partition to commit", () -> {
             site.demand(stamp);
             return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");

@@ -13,11 +13,16 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
+<<<<<<< HEAD
 import kestrel.cluster.Credential;
+=======
+import kestrel.cluster.ProcessState;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.StandbyFolder;
 import kestrel.cluster.WitnessPlace;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Key;
@@ -75,7 +80,11 @@ public final class Standby {
             SitePlanner.whyNoStandby(site.survey().wiring().venue()).ifPresent(why -> {
                 throw new CommandException(why);
             });
-            List<ProcessSpec> processes = site.processes();
+            // A split that was called off can leave members of an order log that is not in use.
+            List<Integer> groups = site.survey().wiring().groups();
+            List<ProcessSpec> processes = site.processes().stream()
+                    .filter(process -> groups.contains(process.partition()))
+                    .toList();
             StandbyFolder folder = new StandbyFolder(live, processes, before.live() + 1, path, plan);
             Sites pair = before.paired(new SecureRandom().nextLong() | 1, witness.name(), LEASE_MILLIS);
             witness.probe(live);
@@ -147,10 +156,18 @@ public final class Standby {
                 Progress.say("the witness now names this site; waiting for the other's lease to run out");
             }
         }
+<<<<<<< HEAD
         Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
         remark("promote the standby site");
         return venue(
                 promoted -> promoted.sites().live() >= cluster.folder().file().site());
+=======
+        Site.await(
+                "this site to take over",
+                timeout,
+                () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
+        return remark("promote the standby site");
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Returns false if the live site is silent. */
@@ -168,7 +185,19 @@ public final class Standby {
         return !follows(last);
     }
 
+<<<<<<< HEAD
     private String gatewayObstacle() {
+=======
+    private boolean isEveryGroupLed() {
+        List<String> members = cluster.folder().members(Role.FUNDS).stream()
+                .map(ProcessSpec::name)
+                .toList();
+        return cluster.status(members).stream().filter(ProcessState::isLeader).count()
+                >= members.size() / ClusterSpec.MEMBERS;
+    }
+
+    private void requireGateway() {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         List<String> gateways = cluster.folder().members(Role.GATEWAY).stream()
                 .map(ProcessSpec::name)
                 .toList();

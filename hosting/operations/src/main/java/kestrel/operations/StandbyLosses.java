@@ -3,13 +3,20 @@ package kestrel.operations;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Function;
+<<<<<<< HEAD
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.audit.History;
+=======
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.audit.LaneSources;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -24,7 +31,10 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -36,21 +46,36 @@ import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds on the old site's disks what a forced promotion lost. The requests are in its funds log. A shard tells its results before it
  * writes them, so the trades are made again from that log. Nothing is written to those disks.
  */
 public final class StandbyLosses {
+<<<<<<< HEAD
     private interface SliceVisitor {
         void visit(Entry entry, int lane, Decoder slice);
     }
 
     private final Encoder results = new Encoder();
+=======
+    private record Shard(Restored<DerivedMachine> state, LaneSources sources, List<Cursor> taken) {}
+
+    private record Head(int source, Entry entry, Supplier<@Nullable Entry> rest) {}
+
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final ClusterFolder old;
+    private final Wiring wiring;
+    private final Losses losses;
+    private final List<Shard> shards = new ArrayList<>();
+    private final BatchReader batch = new BatchReader();
+    private final FeedbackCursors unused = new FeedbackCursors(List.of());
+    private final Encoder results = new Encoder();
     private final Folder archive;
     private final Venue venue;
     private final long cutMicros;
@@ -58,6 +83,8 @@ public final class StandbyLosses {
     private StandbyLosses(ClusterFolder old, Venue venue, long cutMicros) {
         this.old = old;
         this.venue = venue;
+        wiring = new Wiring(old.spec(), venue.withPlacement(venue.placement().withEnrolled(List.of())));
+        losses = new Losses(venue.listing());
         this.cutMicros = cutMicros;
         archive = new Folder(new ArchivePlace(old).open(), "", old.file().id());
     }
@@ -69,6 +96,7 @@ public final class StandbyLosses {
         if (promoted.isStandby()) {
             throw new CommandException("this standby has not been promoted");
         }
+<<<<<<< HEAD
         StandbyLosses finder = new StandbyLosses(old, venue, venue.sites().sinceMicros());
         return finder.list(finder.listingAtCut(promoted.folder));
     }
@@ -126,9 +154,79 @@ public final class StandbyLosses {
             }
             if (apply(shards, entry, lane, slice) && isLost(entry)) {
                 losses.addTrades(entry.stamp(), new Decoder().wrap(results), kept);
-            }
-        });
+=======
+        if (venue.sites().cut().size() != venue.listing().partitions()) {
+            throw new CommandException("a funds partition has been added since the promotion");
+        }
+        return new StandbyLosses(old, venue, venue.sites().sinceMicros()).replay();
+    }
+
+    private Losses replay() {
+        int sources = wiring.groups().size();
+        for (int index = 0; index < wiring.shards(); index++) {
+            int shard = index;
+            Restored<DerivedMachine> state = stateBeforeCut(shard);
+            List<Cursor> taken = IntStream.range(0, sources)
+                    .mapToObj(source -> wiring.inputCursor(shard, state.header(), source))
+                    .toList();
+            shards.add(new Shard(state, new LaneSources(wiring, shard, state.header()), taken));
+        }
+        PriorityQueue<Head> merge = new PriorityQueue<>(Comparator.comparingLong(head -> head.entry.stamp()));
+        IntStream.range(0, sources).forEach(source -> offer(source, open(source), merge));
+        for (Head head; (head = merge.poll()) != null; offer(head.source, head.rest, merge)) {
+            take(head.source, head.entry);
+        }
         return losses;
+    }
+
+    private static void offer(int source, Supplier<@Nullable Entry> entries, PriorityQueue<Head> merge) {
+        Entry next = entries.get();
+        if (next != null) {
+            merge.add(new Head(source, next, entries));
+        }
+    }
+
+    /** From the cut, or from where a shard needs it if that is earlier. */
+    private Supplier<@Nullable Entry> open(int source) {
+        int group = wiring.groups().get(source);
+        AbandonedLog log = new AbandonedLog(
+                old.spec().members(group).stream().map(this::data).toList(), archive, ServiceNames.funds(group));
+        Stream<Cursor> needed = shards.stream()
+                .map(shard -> shard.taken.get(source))
+                .filter(cursor -> !LaneCursors.isHandedOver(cursor));
+        Stream<Cursor> cut = group == ClusterSpec.ORDER
+                ? Stream.empty()
+                : Stream.of(log.before(venue.sites().cut().get(group)));
+        return log.read(Stream.concat(needed, cut)
+                .min(Comparator.comparingLong(Cursor::position))
+                .orElseThrow());
+    }
+
+    private void take(int source, Entry entry) {
+        long stamp = entry.stamp();
+        boolean orders = wiring.groups().get(source) == ClusterSpec.ORDER;
+        batch.read(entry.payload(), unused);
+        List<Long> batches = orders ? OrderMachine.batchStamps(batch.body()) : List.of(stamp);
+        boolean lost = Stamp.micros(stamp) > cutMicros
+                || batches.stream().anyMatch(one -> one > venue.sites().cut().get(Stamp.partition(one)));
+        for (int lane = 0; lane < venue.listing().lanes(); lane++) {
+            Decoder whole = batch.slice(lane);
+            Supplier<Decoder> slice = () -> new Decoder().wrap(whole.array(), whole.offset(), whole.remaining());
+            if (lost && !orders) {
+                losses.addSlice(stamp, slice.get());
+            }
+            Shard shard = lane < shards.size() && whole.hasRemaining() ? shards.get(lane) : null;
+            if (shard != null
+                    && shard.sources.isOpen(source)
+                    && entry.end() > shard.taken.get(source).position()) {
+                shard.sources.follow(source, slice.get());
+                shard.state.machine().apply(source, stamp, slice.get(), results.clear());
+                if (lost && !results.isEmpty()) {
+                    losses.addTrades(stamp, new Decoder().wrap(results));
+                }
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            }
+        }
     }
 
     private boolean isLost(Entry entry) {

@@ -44,7 +44,7 @@ class ArchivedLogsTest {
         FolderDisk disk = new FolderDisk(archive);
         Log.create(new Folder(disk, "funds-0", CLUSTER), STAMP, new BatchWriter(1).finish(0, 0));
         ArchivedLogs logs = new ArchivedLogs(Map.of("archive", disk), CLUSTER);
-        ArchivedLogs.Reach reach = logs.reach(List.of(Cursor.START), 0, 0, History.UNKNOWN);
+        ArchivedLogs.Reach reach = logs.reach(List.of(Cursor.START), null, 0, 0, History.UNKNOWN);
         Runnable replay = () -> logs.readAgain(reach, 0, Cursor.START, reach.stamp(), (_, _, _) -> {});
         assertThat(reach.stamp()).isEqualTo(STAMP);
         replay.run();
@@ -86,7 +86,7 @@ class ArchivedLogsTest {
         Cursor backup = logs.read(0, Cursor.START, 3 * STAMP, (_, _, _) -> {});
 
         ArchivedLogs.Reach reach = new ArchivedLogs(Map.of("old", old, "restored", restored), CLUSTER)
-                .reach(List.of(backup), 3 * STAMP, 0, 5);
+                .reach(List.of(backup), null, 3 * STAMP, 0, 5);
 
         assertThat(reach.stamp()).isEqualTo(4 * STAMP);
         assertThat(reach.stretches().values()).noneMatch(ArchivedLogs.Stretch::stopsShort);
@@ -100,7 +100,7 @@ class ArchivedLogsTest {
                 .read(0, Cursor.START, 3 * STAMP, (_, _, _) -> {});
         ArchivedLogs both = new ArchivedLogs(Map.of("old", old, "restored", restored), CLUSTER);
 
-        assertThatThrownBy(() -> both.reach(List.of(backup), 3 * STAMP, 0, History.UNKNOWN))
+        assertThatThrownBy(() -> both.reach(List.of(backup), null, 3 * STAMP, 0, History.UNKNOWN))
                 .hasMessageStartingWith("old is the archive of another history");
     }
 
@@ -120,7 +120,8 @@ class ArchivedLogsTest {
         Disk old = archive(path.resolve("old"), 0, HistoryTags.NONE, 0, 0);
         Map<String, Disk> named = Map.of("old", old, "old/history-5", new FolderDisk(path.resolve("old/history-5")));
 
-        assertThatThrownBy(() -> new ArchivedLogs(named, CLUSTER).reach(List.of(Cursor.START), 0, 0, History.UNKNOWN))
+        assertThatThrownBy(() ->
+                        new ArchivedLogs(named, CLUSTER).reach(List.of(Cursor.START), null, 0, 0, History.UNKNOWN))
                 .hasMessageStartingWith("old/history-5 is the archive of a restored venue");
     }
 
@@ -133,7 +134,7 @@ class ArchivedLogsTest {
                 new FolderDisk(path.resolve("b")));
 
         assertThat(new ArchivedLogs(named, CLUSTER)
-                        .reach(List.of(Cursor.START), 0, 0, History.UNKNOWN)
+                        .reach(List.of(Cursor.START), null, 0, 0, History.UNKNOWN)
                         .stamp())
                 .isEqualTo(2 * STAMP);
     }
@@ -143,7 +144,7 @@ class ArchivedLogsTest {
         Map<String, Disk> named = Map.of("history-0", archive(path, 0, HistoryTags.NONE, 0, 0));
 
         assertThat(new ArchivedLogs(named, CLUSTER)
-                        .reach(List.of(Cursor.START), 0, 0, History.UNKNOWN)
+                        .reach(List.of(Cursor.START), null, 0, 0, History.UNKNOWN)
                         .stamp())
                 .isEqualTo(2 * STAMP);
     }
@@ -240,7 +241,7 @@ class ArchivedLogsTest {
             named.put("archive-" + named.size(), archive);
         }
         return new ArchivedLogs(named, CLUSTER)
-                .reach(Collections.nCopies(partitions, Cursor.START), 0, 0, History.UNKNOWN);
+                .reach(Collections.nCopies(partitions, Cursor.START), null, 0, 0, History.UNKNOWN);
     }
 
     private static void dropFirstFile(Disk archive) {

@@ -42,7 +42,12 @@ final class Admission {
         }
     }
 
+<<<<<<< HEAD
     final IntToLongFunction backlogs;
+=======
+    final StraightPath straightPath;
+
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -74,6 +79,7 @@ final class Admission {
         this.recorder = recorder;
         this.outbox = outbox;
         this.capacity = capacity;
+        straightPath = new StraightPath(state, context, this, receipts, removals, capacity, sweeps);
         quotes = new QuoteAdmission(state, this, recorder, capacity);
     }
 
@@ -138,8 +144,23 @@ final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
+<<<<<<< HEAD
         Reason fault = request.isOfLadder() ? judgeForLadder(request) : faultInOrder(request);
         return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
+=======
+        if (request.cancels()) {
+            // It has no amounts to misread, and its sender may not have heard of a relisting.
+            request.pair = state.latestIdOf(request.pair);
+        }
+        if (request.isOfLadder()) {
+            return receipts.weighFault(request, TermsCheck.judgeForLadder(request, state.pair(request.pair)));
+        }
+        Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
+        if (fault == null && !request.isPlain()) {
+            fault = TermsCheck.faultInOptions(request);
+        }
+        return receipts.weighFault(request, fault);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private @Nullable Reason faultInOrder(Request request) {
@@ -234,7 +255,8 @@ final class Admission {
     }
 
     /** Why what a FIX replace says of its order is wrong, or null. */
-    private @Nullable Reason misfit(Request replace, int target) {
+    @Nullable
+    Reason misfit(Request replace, int target) {
         if (target == NONE) {
             return null;
         }
@@ -257,6 +279,7 @@ final class Admission {
         return isStale && request.action != Action.QUOTE ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
+<<<<<<< HEAD
     /**
      * Whether the next so many plain requests can meet no obstacle but their own: nothing is paused, short, overdue or in doubt.
      * It holds until something else than {@link #acceptIfPlain} changes the state.
@@ -301,9 +324,12 @@ final class Admission {
         return true;
     }
 
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
-    private boolean hasPlainEffect(Attachment from, Request request) {
-        return request.options.expiresAt() == 0
+    boolean hasPlainEffect(Attachment from, Request request) {
+        return TermsCheck.faultInOptions(request) == null
+                && request.options.expiresAt() == 0
                 && request.firstSentMicros == 0
                 && receipts.repeat(request) == null
                 && TermsCheck.faultInFields(request, state.rules.active()) == null
@@ -311,25 +337,8 @@ final class Admission {
                 && (request.action == Action.NEW || !state.isMisnamed(request));
     }
 
-    /** For an order or a replace. Sets its lock. */
-    private boolean fitsPlainly(Attachment from, Request request, Pair pair, int subject) {
-        if (!context.isShardLive(pair.shard()) || state.restrictions.against(request, pair, context.micros()) != null) {
-            return false;
-        }
-        if (request.action == Action.REPLACE) {
-            return (request.isPlain() || misfit(request, subject) == null)
-                    && fundAmendment(request, pair, subject)
-                    && (subject == NONE || sweeps.reach(request) == 0);
-        }
-        if (request.market || request.tif == TimeInForce.FOK || hasTooManyOrders(from, request)) {
-            return false;
-        }
-        request.locked = pair.paid(request.side, request.price, request.quantity);
-        return request.locked <= state.balances.available(subject) && sweeps.reach(request) == 0;
-    }
-
     /** Gives a cancel or replace the terms that are logged, and returns whether its account has what it must lock. */
-    private boolean fundAmendment(Request request, Pair pair, int target) {
+    boolean fundAmendment(Request request, Pair pair, int target) {
         request.market = false;
         request.maxSpend = 0;
         request.tif = request.action == Action.REPLACE ? request.tif : TimeInForce.GTC;
@@ -340,7 +349,7 @@ final class Admission {
 
     boolean hasTooManyOrders(Attachment from, Request order) {
         return from.openOrders != 0
-                && order.tif.canRest()
+                && order.mayStayOpen()
                 && state.stakes.hasOrders(
                         order.account, from.openOrders, state.listing().shards());
     }
@@ -425,6 +434,7 @@ final class Admission {
         int shard = state.pair(order.pair).shard();
         return state.shares.allowsOrder(
                         key.keyTag, state.places(), capacity.limits().openOrders())
+<<<<<<< HEAD
                 && (!order.tif.canRest() || capacity.books().allows(key.keyTag, shard, isNoted(order), state))
                 && state.balanceShares.allowsBalance(
                         key.keyTag, order.account, receivedAsset(order), capacity.limits());
@@ -437,6 +447,15 @@ final class Admission {
 
     private int receivedAsset(Request order) {
         return state.pair(order.pair).receivedAsset(order.side);
+=======
+                && (!order.mayStayOpen()
+                        || (books.allowsKey(shard, key.keyTag, state)
+                                && books.allowsOrder(shard, isNoted(order), state)))
+                && (state.balances.size() < capacity.limits().balances()
+                        || state.balances.find(
+                                        order.account, state.pair(order.pair).receivedAsset(order.side))
+                                != NONE);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */
@@ -561,14 +580,13 @@ final class Admission {
     }
 
     Verdict accept(Attachment from, Request request, int subject) {
-        receipts.onAccepted(from, request);
-        record(from, request, subject);
-        return Verdict.ACCEPTED;
-    }
-
-    private void record(Attachment from, Request request, int subject) {
+        if (!request.isPlain()) {
+            receipts.onAccepted(from, request);
+        }
         request.session = from.shortNumber;
+        state.terms.addTo(request);
         recorder.accept(request, subject);
-        outbox.answer(from, request.number, Sessions.accepted(request.locked));
+        outbox.answerAccepted(from, request.number, request.locked);
+        return Verdict.ACCEPTED;
     }
 }

@@ -7,7 +7,6 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.state.LeaderContext;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With one partition every result comes from a request in this log, so a shard is clear once it has answered as
  * many requests as had been sent to it. Those counts are replicated, so they hold across a failover. With several
- * partitions, another's order may trade with ours, and only the shard's watermark can tell.
- *
- * <p>While another partition is away no watermark moves. A read then passes a shard if funds has all the results that exist, and
- * none is owed for a request of its account.
+ * partitions, another's order may trade with ours, and the shard's watermark must have reached the batch's stamp in the order log.
  *
  * <p>No wait for an account ends while funds has only a part of the results of one of its requests.
  */
@@ -29,11 +25,6 @@ public final class Barriers {
     private long[] watermarks = {};
     /** For each shard whose last entry cut a request short, that request's account. */
     private final Long2LongHashMap midRequest = new Long2LongHashMap(-1);
-
-    private final Int2ObjectHashMap<Unanswered> unanswered = new Int2ObjectHashMap<>();
-    // See Leadership.onToldResults.
-    private long toldStamp;
-    private BitSet toldShards = new BitSet();
 
     private final BitSet stakesInBalances = new BitSet();
     private long openBatch;
@@ -62,18 +53,6 @@ public final class Barriers {
             watermarks = Arrays.copyOf(watermarks, shard + 1);
         }
         watermarks[shard] = Math.max(watermarks[shard], watermark);
-    }
-
-    void onToldResults(long stamp, BitSet shards) {
-        toldStamp = stamp;
-        toldShards = shards;
-    }
-
-    void onSending(int shard, long account) {
-        // Only another partition can stall the shards, and a split that makes one ends this term.
-        if (!isAlone()) {
-            unanswered(shard).add(account);
-        }
     }
 
     /** Where funds stands in each shard's log. A shard that has been away for the whole term has its last entry's stamp. */
@@ -127,15 +106,6 @@ public final class Barriers {
         }
     }
 
-    private Unanswered unanswered(int shard) {
-        Unanswered known = unanswered.get(shard);
-        if (known == null) {
-            known = new Unanswered(state.lanes, shard);
-            unanswered.put(shard, known);
-        }
-        return known;
-    }
-
     private boolean isAlone() {
         return state.listing().partitions() == 1;
     }
@@ -146,7 +116,6 @@ public final class Barriers {
         private long stamp = Long.MAX_VALUE;
         private long laneStamp = LeaderContext.NOT_ORDERED;
         private long @Nullable [] sent;
-        private boolean watermarkRequested;
 
         private Barrier(long batch) {
             this.batch = batch;
@@ -157,23 +126,17 @@ public final class Barriers {
             return new Wait(this, account, 0, state.listing().shards());
         }
 
-        public Wait waitToRead(long account) {
-            return waitFor(account).toRead(account, account);
-        }
-
         /** For what the account has in a pair, or in all. */
         public Wait waitToRead(long account, int pair) {
             if (pair == Request.ALL_PAIRS) {
-                return waitToRead(account);
+                return waitFor(account);
             }
             int shard = state.pair(pair).shard();
-            return new Wait(this, Listing.FEE_ACCOUNT, shard, shard + 1).toRead(account, account);
+            return new Wait(this, Listing.FEE_ACCOUNT, shard, shard + 1);
         }
 
         public Wait waitToList(Caller caller) {
-            return caller.firstAccount() == caller.lastAccount()
-                    ? waitToRead(caller.firstAccount())
-                    : waitForAll().toRead(caller.firstAccount(), caller.lastAccount());
+            return caller.firstAccount() == caller.lastAccount() ? waitFor(caller.firstAccount()) : waitForAll();
         }
 
         public Wait waitForAll() {
@@ -207,13 +170,10 @@ public final class Barriers {
             return state.lanes.answered(shard) >= (sent == null ? state.lanes.sent(shard) : sent[shard]);
         }
 
-        /** Has the frame do what a blocked waiter needs. A barrier sealed before it was needed gets a later mark. */
+        /** Has the frame do what a blocked waiter needs. */
         private void hasten() {
             context.awaitFeedback();
-            if (!isAlone() && !watermarkRequested) {
-                watermarkRequested = true;
-                context.requestWatermark();
-            } else if (sent == null) {
+            if (sent == null) {
                 context.requestSeal();
             }
         }
@@ -225,8 +185,6 @@ public final class Barriers {
         private final long account;
         private final int shardLimit;
         private int shard;
-        private long readsFirst;
-        private long readsLast = -1;
 
         private Wait(Barrier barrier, long account, int firstShard, int shardLimit) {
             this.shard = firstShard;
@@ -235,18 +193,10 @@ public final class Barriers {
             this.account = account;
         }
 
-        /** For a read of the accounts from one to another, which needs only what could have been told about them. */
-        private Wait toRead(long first, long last) {
-            readsFirst = first;
-            // Any request may pay the fee account.
-            readsLast = first <= Listing.FEE_ACCOUNT ? Long.MAX_VALUE : last;
-            return this;
-        }
-
         public boolean isOver() {
             boolean found = false;
             for (; shard < shardLimit; shard++) {
-                if (barrier.isClear(shard) || (toldStamp >= barrier.stamp && toldShards.get(shard) && mayPassStall())) {
+                if (barrier.isClear(shard)) {
                     continue;
                 }
                 if (!found && account != Listing.FEE_ACCOUNT) {
@@ -263,15 +213,7 @@ public final class Barriers {
 
         /** For a wait that is not over. */
         public boolean isOnDeadShard() {
-            return shard < shardLimit
-                    && !context.isShardLive(shard)
-                    && !(context.isMatchingStalled() && toldStamp < barrier.stamp && mayPassStall());
-        }
-
-        private boolean mayPassStall() {
-            return readsFirst <= readsLast
-                    && (barrier.isAnswered(shard)
-                            || (!isAlone() && !unanswered(shard).mayHave(readsFirst, readsLast)));
+            return shard < shardLimit && !context.isShardLive(shard);
         }
     }
 }

@@ -20,8 +20,12 @@ final class Effect {
         LADDER,
         /** An account and an asset, whose limit the shard has set. */
         VALUE_LIMIT,
+        /** An order, and as units the stop price at which it waits, or zero. */
+        STOP_PRICE,
         /** An asset and units, of another partition's account's fee. */
         FEE,
+        /** An account, an asset and signed units: one side of a rebate. */
+        REBATE,
         /** An order and units. */
         RELEASE,
         /** An order and the units that it releases. */
@@ -70,6 +74,8 @@ final class Effect {
 
     private byte[] bytes = {};
     private int at;
+    /** The first eight bytes. */
+    private long head;
 
     /** Returns where the effect starts. The subject is an asset, a pair or a count. */
     static int write(Encoder out, Kind kind, int lane, int subject, long account, long id, long units) {
@@ -116,19 +122,20 @@ final class Effect {
     /** Returns where the next effect starts. */
     int moveTo(int start) {
         at = start;
-        return start + Bytes.getInt(bytes, start + LENGTH);
+        head = Bytes.getLong(bytes, start);
+        return start + headAt(LENGTH);
     }
 
     Kind kind() {
-        return KINDS[bytes[at + KIND]];
+        return KINDS[(byte) headAt(KIND)];
     }
 
     Outcome outcome() {
-        return OUTCOMES[bytes[at + OUTCOME]];
+        return OUTCOMES[(byte) headAt(OUTCOME)];
     }
 
     int seat() {
-        return bytes[at + SEAT];
+        return (byte) headAt(SEAT);
     }
 
     int lane() {
@@ -152,6 +159,10 @@ final class Effect {
     }
 
     Decoder tail(Decoder view) {
-        return view.wrap(bytes, at + TAIL, Bytes.getInt(bytes, at + LENGTH) - TAIL);
+        return view.wrap(bytes, at + TAIL, headAt(LENGTH) - TAIL);
+    }
+
+    private int headAt(int offset) {
+        return (int) (head >>> (offset * Byte.SIZE));
     }
 }

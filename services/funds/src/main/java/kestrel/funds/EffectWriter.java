@@ -93,32 +93,30 @@ final class EffectWriter implements FeedbackReducer {
         int trades = 0;
         counted = false;
         // A request counts as answered in the entry that has its last event.
-        int ownRequests = results.wrap(entry).isContinued() ? count(request.account) : 0;
+        int ownRequests = results.wrap(entry).isContinued() ? count(request) : 0;
         while (results.hasNext()) {
             switch (results.next()) {
                 case REQUEST -> {
                     Arrays.fill(seatedAccounts, 0);
-                    ownRequests += request.isMadeByShard() ? 0 : count(request.account);
+                    ownRequests += count(request);
+                    if (request.isTriggered()) {
+                        onStopPrice(request.account, request.clientOrderId, 0);
+                    }
                 }
                 case TRADE -> {
                     trades++;
                     onTrade(request, results.trade, stamp);
                 }
-                case RESTING -> onRelease(results.account, results.clientOrderId, results.released);
+                case RESTING -> onResting();
                 case DONE -> onDone(request);
-                case PROMPT ->
-                    ownRequests +=
-                            results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
+                case PROMPT -> ownRequests += onPrompt();
                 case LADDER -> onLadder();
                 case PHASE -> onPhase(results.phase());
                 default -> throw Invariant.broken("a shard's log holds only requests and their events");
             }
         }
-        if (results.isCutShort() && counted) {
-            ownRequests--;
-            if (inherited) {
-                heirs.putBackRequest(shard);
-            }
+        if (results.isCutShort()) {
+            ownRequests += uncount();
         }
         write(Kind.RESULTS_END, ownRequests, results.isCutShort() ? request.account : 0, stamp, trades);
         // This goes into the batch that logs the entry as taken, so no failover can lose it.
@@ -159,6 +157,27 @@ final class EffectWriter implements FeedbackReducer {
         written.wrap(out);
         out.clear();
         return written;
+    }
+
+    private int count(Request request) {
+        counted = false;
+        return request.isMadeByShard() ? 0 : count(request.account);
+    }
+
+    /** Takes back the count of the latest request, which has more to come. */
+    private int uncount() {
+        if (counted && inherited) {
+            heirs.putBackRequest(lane);
+        }
+        return counted ? -1 : 0;
+    }
+
+    /** Returns by how many it changes the count of answered requests. */
+    private int onPrompt() {
+        if (results.cascade != null) {
+            return results.cascade.isEnd() ? count(results.cascade.account()) : uncount();
+        }
+        return results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
     }
 
     private int count(long account) {
@@ -226,6 +245,10 @@ final class EffectWriter implements FeedbackReducer {
     private void onTrade(Request taker, Trade trade, long stamp) {
         onFill(trade.makerAccount, trade.makerOrder, taker.side.opposite(), trade.makerFee, stamp);
         onFill(taker.account, taker.order(), taker.side, trade.takerFee, stamp);
+        if (trade.rebate != 0) {
+            onRebate(Listing.FEE_ACCOUNT, -trade.rebate);
+            onRebate(trade.makerAccount, trade.rebate);
+        }
         // A level's fill releases what it has saved.
         if (!trade.takerIsLevel) {
             onRelease(taker.account, taker.order(), trade.takerReleased);
@@ -257,6 +280,12 @@ final class EffectWriter implements FeedbackReducer {
         }
     }
 
+    private void onRebate(long account, long units) {
+        if (owns(account)) {
+            write(Kind.REBATE, pair().receivedAsset(results.request.side), account, 0, units);
+        }
+    }
+
     private int onAnswered(ValueLimit limit) {
         if (!limit.trips() && owns(limit.account())) {
             write(Kind.VALUE_LIMIT, limit.asset(), limit.account(), 0, 0);
@@ -276,6 +305,20 @@ final class EffectWriter implements FeedbackReducer {
             int effect = write(Kind.LADDER, 0, 0, 0, 0);
             results.ladder.writeResult(out);
             Effect.endTail(out, effect);
+        }
+    }
+
+    private void onResting() {
+        OrderState order = results.states.requester;
+        if (order != null && order.waits()) {
+            onStopPrice(results.account, results.clientOrderId, order.stopPrice());
+        }
+        onRelease(results.account, results.clientOrderId, results.released);
+    }
+
+    private void onStopPrice(long account, long clientOrderId, long ticks) {
+        if (owns(account)) {
+            write(Kind.STOP_PRICE, 0, account, clientOrderId, ticks);
         }
     }
 
@@ -305,7 +348,7 @@ final class EffectWriter implements FeedbackReducer {
             int effect = write(Kind.REPLACE_END, request.pair, request.account, request.target, results.released);
             Effect.writeOutcome(out, effect, results.outcome);
             out.i64(request.price).i64(request.quantity).flag(request.locked > 0);
-            out.i32(pair().paidAsset(request.side)).text(request.options.label());
+            out.i32(pair().paidAsset(request.side)).ascii(request.options.label());
             Effect.endTail(out, effect);
         } else {
             Invariant.check(results.released == 0, "a cancel holds no lock");
@@ -313,6 +356,9 @@ final class EffectWriter implements FeedbackReducer {
     }
 
     private void onOrderDone(@Nullable OrderState tracked) {
+        if (tracked != null && tracked.waits()) {
+            onStopPrice(results.account, results.clientOrderId, 0);
+        }
         Kind kind = tracked == null ? Kind.END : Kind.TRACKED_END;
         int effect = write(kind, 0, results.account, results.clientOrderId, results.released);
         int seat = seatOf(results.account, results.clientOrderId);

@@ -9,6 +9,7 @@ import kestrel.protocol.LadderChange;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.ValueLimit;
@@ -75,21 +76,27 @@ final class Feedback {
     /** Returns the number that {@link Prefetch} gave the effect's order or, for a posting, its balance. */
     private int gather() {
         return switch (effect.kind()) {
-            case END, RELEASE, REPLACE_END -> gatherOrder();
+            case END, TRACKED_END, RELEASE, REPLACE_END, STOP_PRICE -> gatherOrder();
             case FILL -> {
                 prefetch.balance(effect.account(), effect.subject());
                 yield prefetch.order(effect.account(), effect.id());
-            }
-            case TRACKED_END -> {
-                prefetch.finishedOrder(effect.account(), effect.id());
-                yield gatherOrder();
             }
             case RECEIPT_END -> {
                 prefetch.receipt(effect.account(), effect.id());
                 yield 0;
             }
             case POSTING -> prefetch.balance(effect.account(), effect.subject());
-            case LEVEL_FILL, LADDER, VALUE_LIMIT, FEE, VISITS, RESULTS_END, PHASE, RESUME, LEDGER_END, OPERATION -> 0;
+            case LEVEL_FILL,
+                    LADDER,
+                    VALUE_LIMIT,
+                    FEE,
+                    REBATE,
+                    VISITS,
+                    RESULTS_END,
+                    PHASE,
+                    RESUME,
+                    LEDGER_END,
+                    OPERATION -> 0;
         };
     }
 
@@ -104,7 +111,9 @@ final class Feedback {
             case LADDER -> onChanged(recorder.changeLadder(effect.tail(tail)));
             case VALUE_LIMIT -> recorder.answerValueLimit(effect.account(), effect.subject(), effect.lane());
             case FEE -> recorder.collectFee(effect.lane(), effect.subject(), effect.units());
+            case REBATE -> recorder.moveRebate(effect.lane(), effect.account(), effect.subject(), effect.units());
             case RELEASE -> recorder.release(order(), effect.units());
+            case STOP_PRICE -> recorder.setStopPrice(order(), effect.units());
             case END -> recorder.end(order(), effect.units());
             case TRACKED_END -> endTracked(order(), effect.tail(tail));
             case RECEIPT_END ->
@@ -192,7 +201,7 @@ final class Feedback {
         if (order != NONE) {
             boolean applied = outcome == Outcome.APPLIED;
             recorder.endReplace(order, heldLock, applied ? price : 0, applied ? total : 0);
-            String label = applied && state.orders.isTracked(order) ? terms.text() : "";
+            String label = applied && state.orders.isTracked(order) ? RequestOptions.readLabel(terms) : "";
             if (!label.isEmpty()) {
                 recorder.rename(order, label);
             }

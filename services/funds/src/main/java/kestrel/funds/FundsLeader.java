@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -73,7 +72,7 @@ final class FundsLeader implements Leadership {
         throttles = new Throttles(waiters);
         finder = new OrderFinder(state, waiters);
         barriers = new Barriers(state, context);
-        recorder = new Recorder(state, context, finder, barriers);
+        recorder = new Recorder(state, context, finder);
         Rulebook earlierRules = state.rules.active();
         beginRulesIfDue();
         removals = new Removals(state, context, recorder, finder, waiters);
@@ -140,17 +139,18 @@ final class FundsLeader implements Leadership {
         if (RequestRun.isNext(message)) {
             sessions.onRequests(origin, message, false);
         } else {
-            sessions.flush();
             Caller caller = Caller.of(origin, envelope);
-            switch (Call.read(message)) {
+            Call next = Call.read(message);
+            if (passesRequests(caller, next)) {
+                return;
+            }
+            sessions.flush();
+            switch (next) {
                 case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
                 case Call.LiftFence lift -> sessions.liftFence(caller, envelope.keyTag(), lift);
-                case Call.RequireTape need -> {
-                    if (!tapes.meets(envelope.keyTag(), need)) {
-                        sessions.interrupt(caller, envelope.keyTag(), need.session(), need.epoch());
-                    }
-                }
+                case Call.RequireTape need ->
+                    sessions.interrupt(caller, envelope.keyTag(), need.session(), need.epoch());
                 case Call.CancelKeyOrders call ->
                     limited(
                             caller,
@@ -194,6 +194,15 @@ final class FundsLeader implements Leadership {
         }
     }
 
+    /** A FIX session sends these between every few requests. They depend on none, so those can go on gathering. */
+    private boolean passesRequests(Caller caller, Call call) {
+        if (call instanceof TapeCall.Append append) {
+            outbox.reply(caller, tapes.answer(caller, append));
+            return true;
+        }
+        return call instanceof Call.RequireTape need && tapes.meets(caller.keyTag(), need);
+    }
+
     @Override
     public void onEarly(int origin, Decoder message) {
         Envelope envelope = sessions.nextEnvelope();
@@ -230,14 +239,14 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public void onToldResults(long stamp, BitSet shards) {
-        barriers.onToldResults(stamp, shards);
+    public void onOrdered() {
         waiters.wake();
     }
 
     @Override
-    public void onOrdered() {
-        waiters.wake();
+    public void onAbsence(long millis) {
+        sessions.flush();
+        timers.fireUpTo(millis);
     }
 
     @Override
@@ -261,7 +270,7 @@ final class FundsLeader implements Leadership {
                 && venue.sites().live() != current.sites().live()
                 && venue.listing().history() != current.listing().history()) {
             sessions.evictAll();
-            timers.fireAll();
+            timers.fireUpTo(Long.MAX_VALUE);
         }
         waiters.wake();
         // Versions can be skipped, so one split may follow straight on another.

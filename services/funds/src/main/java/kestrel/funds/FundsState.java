@@ -3,8 +3,11 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CancelTimers;
@@ -15,6 +18,7 @@ import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Lanes;
+import kestrel.funds.tables.Notes;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PairPhases;
 import kestrel.funds.tables.PendingReversal;
@@ -26,12 +30,14 @@ import kestrel.funds.tables.Restrictions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.funds.tables.Sessions;
 import kestrel.funds.tables.Stakes;
+import kestrel.funds.tables.StopPrices;
+import kestrel.funds.tables.TapeDirectory;
 import kestrel.funds.tables.Tapes;
+import kestrel.funds.tables.TermsIndex;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
-import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Reason;
@@ -56,7 +62,6 @@ import kestrel.protocol.operate.SetFrozen;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
-import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +90,10 @@ public final class FundsState {
     public final Reopening reopening;
     public final Restrictions restrictions;
     public final PairPhases phases;
+    final TermsIndex terms = new TermsIndex();
     final QuoteState quotes;
-    final OrderNotes notes;
+    final StopPrices stops;
+    final Notes notes;
     final PartFills partFills;
     public final Receipts receipts;
     final RecentFills fills;
@@ -94,6 +101,7 @@ public final class FundsState {
     public final Fences fences;
     public final KeyNumbers keyNumbers;
     public final Tapes tapes;
+    public final TapeDirectory tapeDirectory;
 
     /** Of the orders for which no removal has been sent, by account and client order id. */
     final Deadlines expiries;
@@ -104,6 +112,7 @@ public final class FundsState {
     private final Memory memory;
     private @Nullable Venue venue;
     private Pair[] pairs = {};
+    private Map<Integer, List<Pair>> listingsByOrigin = Map.of();
     private int[] nameCodes = {};
     private @Nullable Listing listing;
 
@@ -138,9 +147,9 @@ public final class FundsState {
         reopening = new Reopening(memory);
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
         restrictions = new Restrictions(retiredKeys, clearings, phases);
-        notes = new OrderNotes(memory);
+        notes = new Notes(memory, orders, rules);
         partFills = new PartFills(memory);
-        receipts = new Receipts(memory, balances, rules);
+        receipts = new Receipts(memory, balances, orders, notes, rules);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
@@ -149,7 +158,12 @@ public final class FundsState {
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
+<<<<<<< HEAD
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
+=======
+        stops = new StopPrices(memory.addedIn(Rulebook.V0_6), orders);
+        tapeDirectory = new TapeDirectory(memory.addedIn(Rulebook.V0_6));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         actsFor = partition;
     }
 
@@ -176,6 +190,23 @@ public final class FundsState {
 
     public Pair pair(int id) {
         return pairs[id];
+    }
+
+    /** As {@link Listing#listingsOf}, without a search. */
+    public List<Pair> listingsOf(int pair) {
+        return Objects.requireNonNull(listingsByOrigin.get(pairs[pair].origin()));
+    }
+
+    /** The id under which a pair goes on. What names no listed pair is returned as it is. */
+    public int latestIdOf(int pair) {
+        return isListed(pair) && pairs[pair].state().hasEnded()
+                ? listingsOf(pair).getLast().id()
+                : pair;
+    }
+
+    /** Likewise, its first id. */
+    int originOf(int pair) {
+        return isListed(pair) ? pairs[pair].origin() : pair;
     }
 
     /** Whether this is one half of a split that clients have yet to hear of. What spans partitions would miss the other. */
@@ -259,6 +290,7 @@ public final class FundsState {
         }
         venue = next;
         restrictions.set(next);
+        terms.set(next.terms());
         shares.setKeyCount(next.keys().size());
         listing = next.ownership();
         Split split = listing.partitions() > next.listing().partitions()
@@ -269,6 +301,7 @@ public final class FundsState {
         actsFor = partition < listing.partitions() ? partition : actsFor;
         dilution = partition < listing.partitions() ? listing.dilution(partition) : Long.MAX_VALUE;
         pairs = next.listing().pairs().toArray(Pair[]::new);
+        listingsByOrigin = Arrays.stream(pairs).collect(Collectors.groupingBy(Pair::origin));
         nameCodes = Arrays.stream(pairs)
                 .mapToInt(pair -> UnlistedPair.code(pair.name()))
                 .sorted()
@@ -289,7 +322,15 @@ public final class FundsState {
     void beginRules(Rulebook rulebook) {
         boolean countedAll = rules.countAllUnsettled();
         boolean notedWhoFroze = rules.setFirmsApart();
+        boolean wroteReceiptsOnce = rules.writeReceiptsOnce();
+        boolean locatedTapes = rules.locateTapes();
         rules.begin(rulebook);
+        if (!locatedTapes && rules.locateTapes() && venue != null) {
+            venue.keys().forEach(key -> tapeDirectory.inherit(Envelope.keyTagOf(key)));
+        }
+        if (!wroteReceiptsOnce && rules.writeReceiptsOnce()) {
+            receipts.adoptEarlier();
+        }
         if (!notedWhoFroze && rules.setFirmsApart() && venue != null) {
             freezes.inherit(venue.frozen());
         }
@@ -397,7 +438,7 @@ public final class FundsState {
     }
 
     public OpenOrder describe(int order) {
-        return orders.describe(order, notes, partFills);
+        return orders.describe(order, notes, partFills, stops.of(order));
     }
 
     /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
@@ -405,12 +446,12 @@ public final class FundsState {
         if ((int) request.get(OrderField.NAME_CHECK) == 0 || !request.options.once()) {
             return false;
         }
-        int check = receipts.nameCheckOf(request.account, request.target);
+        int order = orders.find(request.account, request.target);
+        int check = notes.nameCheck(order);
         if (check != 0) {
             return check != (int) request.get(OrderField.NAME_CHECK);
         }
         // An order of an earlier release has no check, but its label is its first name until it is replaced.
-        int order = orders.find(request.account, request.target);
         return order != NONE
                 && TextIds.onlySharesHash(
                         describe(order).state().label(), request.target, (int) request.get(OrderField.NAME_CHECK));
@@ -424,7 +465,7 @@ public final class FundsState {
     /** Follows the fill of an order that is tracked, or {@link #beginsToFill}. */
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
         if (orders.isTracked(order)) {
-            notes.addFill(noteOf(order), price, lots);
+            notes.addFill(order, price, lots);
         }
         if (beginsToFill(order, lots)) {
             partFills.setFirstTrade(orders.account(order), orders.clientOrderId(order), tradeSeq);
@@ -442,19 +483,13 @@ public final class FundsState {
                             price,
                             lots,
                             fee,
+                            0,
                             false));
         }
     }
 
     void rename(int order, String label) {
-        notes.setLabel(noteOf(order), label);
-    }
-
-    /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
-    void finishOrder(int order, Outcome outcome, long price, long total) {
-        int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
-        receipts.finishOrder(
-                receipt, outcome, price, total, orders.filledLots(order), notes.filledValue(noteOf(order)));
+        notes.setLabel(order, label);
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
@@ -485,6 +520,11 @@ public final class FundsState {
         move(shard, balances.openForFees(asset), units);
     }
 
+    /** One side of a rebate: the units are negative for the fee account. */
+    void moveRebate(int shard, long account, int asset, long units) {
+        move(shard, balances.open(account, asset), units);
+    }
+
     void release(int order, long units) {
         balances.release(orders.balance(order), units);
     }
@@ -502,11 +542,14 @@ public final class FundsState {
         long filled = orders.filledLots(order);
         boolean noted = orders.hasNote(order);
         boolean replaced = orders.hasHadReplace(order);
+        boolean isLadder = orders.isLadder(order);
         int shard = pairOf(order).shard();
+        orderCounts[shard] -= orders.places(order);
         balances.release(balance, released);
         shares.onEnded(order, shard, noted);
         if (noted) {
-            notes.remove(noteOf(order));
+            notes.remove(order);
+            receipts.onOrderEnded(order);
             noteCounts[shard]--;
             dropExpiry(order);
         }
@@ -517,8 +560,7 @@ public final class FundsState {
             receipts.earlierNotes.onOrderEnded(order);
         }
         stakes.dropOrder(account, balance, stake);
-        orderCounts[shard] -= orders.places(order);
-        if (orders.isLadder(order)) {
+        if (isLadder) {
             quotes.onEnded(order);
         }
         orders.remove(order);
@@ -672,15 +714,15 @@ public final class FundsState {
     }
 
     private void keepOptions(Request request, int order) {
-        if (request.options.once()) {
-            receipts.open(request);
-        }
         if (order != NONE && orders.hasNote(order)) {
-            notes.add(request);
+            notes.add(order, request);
             noteCounts[pairOf(order).shard()]++;
             if (orders.expires(order)) {
                 expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
             }
+        }
+        if (request.options.once()) {
+            receipts.open(request, order);
         }
     }
 
@@ -688,10 +730,6 @@ public final class FundsState {
         if (orders.expires(order)) {
             expiries.remove(orders.account(order), orders.clientOrderId(order));
         }
-    }
-
-    private int noteOf(int order) {
-        return notes.find(orders.account(order), orders.clientOrderId(order));
     }
 
     private void move(int lane, int balance, long units) {

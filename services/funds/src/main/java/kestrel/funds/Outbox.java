@@ -24,10 +24,14 @@ public final class Outbox {
     /** The answer is in the form that {@link Sessions} keeps. */
     void answer(Attachment to, long number, long answer) {
         if (Sessions.isAccepted(answer)) {
-            run.writeAccepted(number, Sessions.lockedOf(answer), runFor(to));
+            answerAccepted(to, number, Sessions.lockedOf(answer));
         } else {
             run.writeDenied(number, Sessions.reasonOf(answer), runFor(to));
         }
+    }
+
+    void answerAccepted(Attachment to, long number, long locked) {
+        run.writeAccepted(number, locked, runFor(to));
     }
 
     void answerTooOld(Attachment to, long number) {

@@ -23,14 +23,6 @@ public final class Prefetch {
     private final Lookahead balances;
     private final Lookahead accounts;
     private final Lookahead stakes;
-    private final Lookahead receipts;
-    private final Lookahead finishedOrders;
-    private final Lookahead notes;
-
-    // The ids that a leader will look for among the filed receipts.
-    private final long[] onceAccounts = new long[2 * Lookahead.GROUP];
-    private final long[] onceIds = new long[2 * Lookahead.GROUP];
-    private int onceCount;
 
     // The two orders of the latest trade, which the next few changes often name again.
     private int lastFilled;
@@ -45,24 +37,14 @@ public final class Prefetch {
         balances = state.balances.lookahead();
         accounts = state.balances.accountLookahead();
         stakes = state.stakes.lookahead();
-        receipts = state.receipts.lookahead();
-        finishedOrders = state.orders.lookahead();
-        notes = state.notes.lookahead();
     }
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     int decision(Request request) {
-        if (!request.isPlain() && request.options.once() && onceCount + 1 < onceIds.length) {
-            onceAccounts[onceCount] = request.account;
-            onceIds[onceCount++] = request.clientOrderId;
-            receipts.addKey(request.account, request.clientOrderId);
+        if (!request.isPlain() && request.options.once()) {
+            receipt(request.account, request.clientOrderId);
             if (request.action == Action.CANCEL) {
                 orders.addKey(request.account, request.target);
-            } else if (request.action == Action.NEW) {
-                onceAccounts[onceCount] = -request.account;
-                onceIds[onceCount++] = RepeatCheck.idOfMiss(request);
-                receipts.addKey(-request.account, RepeatCheck.idOfMiss(request));
-                notes.addKey(request.account, request.clientOrderId);
             }
         }
         newOrders.addKey(request.account, request.clientOrderId);
@@ -71,12 +53,6 @@ public final class Prefetch {
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
     int acceptance(Request request) {
-        if (!request.isPlain() && request.options.once()) {
-            receipts.addKey(request.account, request.clientOrderId);
-            if (request.action == Action.NEW) {
-                notes.addKey(request.account, request.clientOrderId);
-            }
-        }
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         }
@@ -86,6 +62,11 @@ public final class Prefetch {
     /** An order, with its balance and its stake. Returns a number for {@link #likelyOrder}. */
     int order(long account, long clientOrderId) {
         return orders.addKey(account, clientOrderId);
+    }
+
+    /** Whether no open order has the id of this request, which has that index among the group's {@link #decision}s. */
+    boolean isIdFree(Request request, int index) {
+        return !newOrders.mayHold(index) || state.orders.find(request.account, request.clientOrderId) == NONE;
     }
 
     // These guess slots, from a fetch until the next group is gathered.
@@ -117,22 +98,7 @@ public final class Prefetch {
     }
 
     void receipt(long account, long clientOrderId) {
-        receipts.addKey(account, clientOrderId);
-    }
-
-    /** The receipt and the note of an order that has ended. */
-    void finishedOrder(long account, long clientOrderId) {
-        receipts.addKey(account, clientOrderId);
-        notes.addKey(account, clientOrderId);
-    }
-
-    void receipt(int slot) {
-        receipts.addSlot(slot);
-    }
-
-    /** The receipt of an order that the group also names by {@link #order}. */
-    void finishedOrder(int slot) {
-        finishedOrders.addSlot(slot);
+        state.receipts.file.expect(account, clientOrderId);
     }
 
     /** Returns a number for {@link #likelyBalance}. */
@@ -157,9 +123,7 @@ public final class Prefetch {
         payers.fetchBuckets();
         orders.fetchRecords();
         payers.fetchRecords();
-        for (int i = 0; i < orders.slotCount(); i++) {
-            balances.addSlot(state.orders.balance(orders.slot(i)));
-        }
+        balances.addSlotsNamedBy(orders);
         for (int i = 0; i < filledOrders.slotCount(); i++) {
             proceeds(filledOrders.slot(i));
         }
@@ -171,7 +135,8 @@ public final class Prefetch {
         if (state.stakes.isWorthFetching()) {
             fetchStakes();
         }
-        fetchReceipts();
+        state.receipts.file.prefetch();
+        state.notes.prefetch(orders);
         lastFilled = NONE;
         filledBefore = NONE;
         newOrders.clear();
@@ -197,22 +162,6 @@ public final class Prefetch {
         stakes.fetchRecords();
         stakes.fetchForRemoval(bySlot);
         stakes.clear();
-    }
-
-    private void fetchReceipts() {
-        for (int i = 0; i < finishedOrders.slotCount(); i++) {
-            int order = finishedOrders.slot(i);
-            finishedOrder(state.orders.account(order), state.orders.clientOrderId(order));
-        }
-        receipts.fetchBuckets();
-        notes.fetchBuckets();
-        state.receipts.file.prefetch(onceAccounts, onceIds, onceCount);
-        receipts.fetchRecords();
-        notes.fetchRecords();
-        notes.clear();
-        receipts.clear();
-        finishedOrders.clear();
-        onceCount = 0;
     }
 
     private int subject(Request request) {

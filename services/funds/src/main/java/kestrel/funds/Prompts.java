@@ -40,6 +40,7 @@ public final class Prompts {
         this.recorder = recorder;
     }
 
+<<<<<<< HEAD
     /** Goes before the venue changes. In a halt, the shard will not report that the operation has ended a pause. */
     public void onOperating(Operation operation, Listing next) {
         for (Pair pair : next.pairs()) {
@@ -59,6 +60,9 @@ public final class Prompts {
     }
 
     /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross. */
+=======
+    /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross, and for the end of a pair's orders. */
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public void onOperated(Operation operation, Listing before) {
         if (operation instanceof SetReference(int pair, long ticks)) {
             send(new Prompt(pair, false, ticks));
@@ -70,7 +74,8 @@ public final class Prompts {
             if (lostItsBreaker(pair, before)) {
                 // A trip may be on its way, so the phase that funds knows does not decide this.
                 send(new Prompt(pair.id(), true, 0));
-            } else if ((named || moved) && (isInAuction(pair) || !isAnswered(pair))) {
+            } else if ((named || moved)
+                    && (isInAuction(pair) || !isAnswered(pair) || pair.state().hasEnded())) {
                 send(new Prompt(pair.id(), named, 0));
             }
         }

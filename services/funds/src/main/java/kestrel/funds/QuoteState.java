@@ -48,7 +48,7 @@ final class QuoteState {
 
     QuoteState(Memory memory, FundsState state) {
         this.state = state;
-        quoters = new Quoters(memory);
+        quoters = new Quoters(memory, pair -> state.pair(pair).origin());
         ladders = new Ladders(memory);
         inFlight = memory.newArray();
         values = new ValueLimits(memory, state.lanes);
@@ -80,10 +80,15 @@ final class QuoteState {
         return quoters.lastNumber(quoters.find(account, pair));
     }
 
-    /** The quote may have come before its pair was listed. */
+    /** The quote may have come before its pair was listed, or relisted. */
     @Nullable
     Receipt receipt(long account, long clientOrderId, int pair) {
         Receipt receipt = state.receipts.lookUpQuote(account, clientOrderId, pair);
+        if (state.isListed(pair) && state.pair(pair).hasPredecessor()) {
+            for (Pair earlier : state.listingsOf(pair)) {
+                receipt = receipt != null ? receipt : state.receipts.lookUpQuote(account, clientOrderId, earlier.id());
+            }
+        }
         return receipt == null && state.isListed(pair)
                 ? state.receipts.lookUpQuote(
                         account,
@@ -163,7 +168,7 @@ final class QuoteState {
             }
             case PROTECT -> quoters.endProtect(quoters.open(change.account, change.pair));
             case TRIP -> onTrip(change.account, change.pair);
-            case REQUEST, VALUE_TRIP, OTHER -> {}
+            case REQUEST, VALUE_TRIP, FIRM, OTHER -> {}
         }
         if (ladder == NONE) {
             return;

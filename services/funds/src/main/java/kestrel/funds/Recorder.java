@@ -8,8 +8,8 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Fingerprint;
 import kestrel.protocol.LadderChange;
-import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -36,10 +36,13 @@ public final class Recorder {
     private final FundsState state;
     private final LeaderContext context;
     private final OrderFinder finder;
-    private final Barriers barriers;
+
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
+
+    /** See {@link #setDate}. */
+    private long date;
     /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
     private long salt;
 
@@ -54,12 +57,12 @@ public final class Recorder {
     private long runNextNumber;
     private Reason runReason = Reason.OVERLOADED;
 
-    Recorder(FundsState state, LeaderContext context, OrderFinder finder, Barriers barriers) {
-        this.barriers = barriers;
+    Recorder(FundsState state, LeaderContext context, OrderFinder finder) {
         this.finder = finder;
         this.state = state;
         this.context = context;
         this.body = context.body();
+        date = state.receipts.lastDate();
     }
 
     void onSeal() {
@@ -92,7 +95,6 @@ public final class Recorder {
         int shard = state.pair(prompt.pair()).shard();
         Change.PROMPTED.start(body).varint(shard);
         slice(shard).prompt(prompt);
-        barriers.onSending(shard, Listing.FEE_ACCOUNT);
         return state.lanes.send(shard);
     }
 
@@ -182,6 +184,9 @@ public final class Recorder {
     }
 
     public void accept(Request request, int subject) {
+        if (!request.isPlain() && request.options.once()) {
+            prepareReceipt(request);
+        }
         int shard = state.pair(request.pair).shard();
         if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
             body.u8(Change.FIRST_SHARD_CODE + shard);
@@ -189,8 +194,8 @@ public final class Recorder {
             Change.ACCEPTED.start(body).varint(shard);
         }
         slice(shard).request(request);
-        barriers.onSending(shard, request.account);
         finder.onAdded(state.accept(request, subject));
+<<<<<<< HEAD
         if (hasOrigin(request)) {
             noteOrigin(
                     request,
@@ -202,6 +207,8 @@ public final class Recorder {
             Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(nameCheck));
             state.receipts.noteName(receipt, nameCheck);
         }
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     void answerMassCancel(int session, long number, int removals) {
@@ -211,12 +218,18 @@ public final class Recorder {
 
     /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipt#kind}. */
     void keepReceipt(Request request, long kind, long total) {
+<<<<<<< HEAD
         long fingerprint = state.receipts.fingerprint(request);
+=======
+        prepareReceipt(request);
+        long fingerprint = Fingerprint.of(request);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         boolean shares = state.receipts.sharesId(request);
         long account = shares ? -request.account : request.account;
         long id = shares ? state.receipts.sharedId(request) : request.clientOrderId;
         Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
+<<<<<<< HEAD
         state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);
         if (hasOrigin(request)) {
             noteOrigin(request, state.receipts.find(account, id));
@@ -231,26 +244,58 @@ public final class Recorder {
         int origin = (int) request.get(OrderField.ORIGIN);
         Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
         state.receipts.noteOrigin(receipt, origin);
+=======
+        state.receipts.add(account, id, fingerprint, kind, request.price, total, request.target);
     }
 
-    void finishRequest(int receipt, Outcome outcome) {
-        Change.REQUEST_FINISHED.start(body).varint(receipt).code(outcome);
-        state.receipts.finish(receipt, outcome);
+    private void prepareReceipt(Request request) {
+        beginDate(0);
+        int origin = request.action == Action.QUOTE ? 0 : Math.min(0, (int) request.get(OrderField.ORIGIN));
+        int nameCheck = request.action == Action.NEW ? (int) request.get(OrderField.NAME_CHECK) : 0;
+        if ((origin | nameCheck) != 0) {
+            Change.IDENTIFIED
+                    .start(body)
+                    .varint(Integer.toUnsignedLong(origin))
+                    .varint(Integer.toUnsignedLong(nameCheck));
+            state.receipts.identify(origin, nameCheck);
+        }
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
+    void finishRequest(long receipt, Outcome outcome) {
+        Change.RECEIPT_FINISHED.start(body).varint(receipt).code(outcome);
+        state.receipts.file.finish(receipt, outcome);
+    }
+
+    /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
     void finishOrder(int order, Outcome outcome, long price, long total) {
+        beginDate(0);
         Change.ORDER_FINISHED
                 .start(body)
                 .varint(order)
                 .code(outcome)
                 .varint(price)
                 .varint(total);
-        state.finishOrder(order, outcome, price, total);
+        state.receipts.finishOrder(order, outcome, price, total);
     }
 
-    void fileReceipts(int count, long seconds) {
-        Change.RECEIPTS_FILED.start(body).varint(count).varint(seconds);
-        state.receipts.fileOldest(count, seconds);
+    /**
+     * A date is logged only with a receipt, so that an idle venue writes nothing. Those since the last call get it too, as the leader
+     * may have been held up in between.
+     */
+    void setDate(long seconds) {
+        date = seconds;
+        int pages = state.receipts.file.takeWrittenPages();
+        if (pages > 0) {
+            beginDate(pages);
+        }
+    }
+
+    private void beginDate(int pages) {
+        if (date != state.receipts.file.lastDate()) {
+            Change.DATE_BEGUN.start(body).varint(date).varint(pages);
+            state.receipts.date(date, pages);
+        }
     }
 
     void countReceipts(long keyTag, long seconds) {
@@ -259,6 +304,7 @@ public final class Recorder {
     }
 
     void dropReceiptPage() {
+        beginDate(0);
         Change.RECEIPT_PAGE_DROPPED.start(body);
         state.receipts.dropOldestPage();
     }
@@ -293,6 +339,12 @@ public final class Recorder {
                 .flag(maker);
         body.varint(price).varint(lots).varint(fee);
         state.noteFill(order, timeMicros, tradeSeq, maker, price, lots, fee);
+    }
+
+    void setStopPrice(int order, long ticks) {
+        Change.STOP_PRICE_SET.start(body).varint(order).varint(ticks);
+        finder.onChanging(order);
+        state.stops.set(order, ticks);
     }
 
     void rename(int order, String label) {
@@ -332,9 +384,15 @@ public final class Recorder {
         state.tapes.noteUse(tape, micros, idle);
     }
 
+<<<<<<< HEAD
     public void claimForTape(int tape, long bytes) {
         Change.TAPE_CLAIMED.start(body).varint(tape).varint(bytes);
         state.tapes.setClaim(tape, bytes);
+=======
+    public void locateTape(long keyTag, long name, int partition) {
+        Change.TAPE_LOCATED.start(body).varint(keyTag).varint(name).varint(partition);
+        state.tapeDirectory.note(keyTag, name, partition);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void evictTape(int tape) {
@@ -417,9 +475,13 @@ public final class Recorder {
         salt = salt != 0 ? salt : Objects.requireNonNull(state.venue()).digestOfKeys();
         for (int shard = 0; shard < state.listing().shards(); shard++) {
             slice(shard).valueLimit(limit, salt);
-            barriers.onSending(shard, limit.account());
         }
         state.quotes.onSent(limit);
+    }
+
+    void chargeValueLimit(long account, int asset, long keyTag) {
+        Change.VALUE_LIMIT_CHARGED.start(body).varint(account).varint(asset).varint(keyTag);
+        state.quotes.values.charge(account, asset, keyTag);
     }
 
     void answerValueLimit(long account, int asset, int shard) {
@@ -460,6 +522,11 @@ public final class Recorder {
     void collectFee(int shard, int asset, long units) {
         Change.FEE_COLLECTED.start(body).varint(shard).varint(asset).varint(units);
         state.collectFee(shard, asset, units);
+    }
+
+    void moveRebate(int shard, long account, int asset, long units) {
+        Change.REBATED.start(body).varint(shard).varint(account).varint(asset).signed(units);
+        state.moveRebate(shard, account, asset, units);
     }
 
     void release(int order, long units) {

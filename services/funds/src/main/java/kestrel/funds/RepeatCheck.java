@@ -29,13 +29,12 @@ final class RepeatCheck {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-    /** So short that receipts are filed while they are still in the processor's cache, and no turn has many. */
-    private static final long FILING_NANOS = 1_000_000;
+    private static final long DROPPING_NANOS = 1_000_000;
 
-    /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
-    private static final int FILED_PER_TURN = 512;
+    /** On top of twice what was issued since the last time, so that dropping gains ground however long the turns are. */
+    private static final int DROPPED_PER_TURN = 512;
 
-    /** Fewer than any full page holds, so that dropping keeps up with filing. */
+    /** Fewer than any full page holds, so that dropping keeps up. */
     private static final int RECEIPTS_PER_PAGE = 24;
 
     /** The long window gets one part in this many of the room, so the rest takes memory only at a rate that needs it. */
@@ -89,6 +88,7 @@ final class RepeatCheck {
         return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
     }
 
+<<<<<<< HEAD
     /** Settles whether a FIX quote that is no {@link #repeat} gets a receipt, and where. */
     void placeReceipt(Request quote) {
         if (quote.action != Action.QUOTE || quote.get(OrderField.ID_APART) == 0 || !quote.options.once()) {
@@ -110,6 +110,26 @@ final class RepeatCheck {
     boolean cameBeforeItsPair(Request request) {
         Receipt receipt = request.options.once() ? earlier(request) : null;
         return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt);
+=======
+    /** A fault in the terms is the answer, unless an earlier copy may have met no grid, or another one. */
+    @Nullable
+    Reason weighFault(Request request, @Nullable Reason fault) {
+        if (fault == null || !request.options.once()) {
+            return fault;
+        }
+        Receipt receipt = earlier(request);
+        if (receipt != null && receipt.pair() > request.pair && isOfOtherListing(receipt, request)) {
+            // Its API has yet to hear of the grid on which the first copy was read.
+            return Reason.NOT_READY;
+        }
+        if (state.isListed(request.pair) && state.pair(request.pair).hasPredecessor()) {
+            Reason repeat = repeat(request);
+            return repeat == Reason.REPEATED || repeat == Reason.TOO_OLD ? repeat : fault;
+        }
+        return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt)
+                ? Reason.REPEATED
+                : fault;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private @Nullable Receipt earlier(Request request) {
@@ -133,7 +153,25 @@ final class RepeatCheck {
     }
 
     private boolean isCopy(Request request, Receipt receipt) {
-        return receipt.isOf(request) || (state.isListed(request.pair) && receipt.isOf(beforeListing(request)));
+        return receipt.isOf(request)
+                || (state.isListed(request.pair)
+                        && (receipt.isOf(beforeListing(request)) || isCopyOnOtherGrid(request, receipt)));
+    }
+
+    /** An API that takes decimals reads a resend by the grid of that moment. */
+    private boolean isCopyOnOtherGrid(Request request, Receipt receipt) {
+        if (!isOfOtherListing(receipt, request)) {
+            return false;
+        }
+        if (request.options.fields().hasBytes(OrderField.EARLIER_FINGERPRINTS)) {
+            return receipt.isOfEarlierReading(request);
+        }
+        return Regrid.move(disguised.copyFrom(request), state.pair(request.pair), state.pair(receipt.pair()))
+                && receipt.isOf(disguised);
+    }
+
+    private boolean isOfOtherListing(Receipt receipt, Request request) {
+        return receipt.pair() != request.pair && state.originOf(receipt.pair()) == state.originOf(request.pair);
     }
 
     /** Whether an earlier copy could have been taken although there is no receipt: forgotten, or lost with its history. */
@@ -156,7 +194,7 @@ final class RepeatCheck {
                         && receipts.forgotten.lastDate() >= 0
                         && !state.quotes.isNewest(resent))
                 || (dated && earliestDate <= receipts.forgotten.lastDate())
-                || earliestDate < receipts.untracedDate();
+                || earliestDate < receipts.earlier.untracedDate();
     }
 
     /** The history before may have gone on after the restore, until its cluster was stopped to make way for this one. */
@@ -198,7 +236,8 @@ final class RepeatCheck {
     }
 
     private boolean isCutOff(Attachment from, Request request, long account) {
-        return receipts.cutoffs.wasCancelledByAnother(nameOf(from), account, request.pair, request.firstSentMicros);
+        return receipts.cutoffs.wasCancelledByAnother(
+                nameOf(from), account, state.originOf(request.pair), request.firstSentMicros);
     }
 
     /** Unlike its short number, it outlasts an eviction. */
@@ -239,7 +278,11 @@ final class RepeatCheck {
                 && state.orders.findTarget(request) == RecordTable.NONE
                 && receipts.lookUp(request.account, request.target) == null
                 && !wasMissed(request)) {
-            miss.cancel(-request.account, idOfMiss(request), request.pair, request.target);
+            miss.cancel(
+                    -request.account,
+                    idOfMiss(request.order(), state.originOf(request.pair)),
+                    request.pair,
+                    request.target);
             keep(from.throttle, miss, Receipt.kind(miss, Fate.State.REJECTED, Reason.OVERTAKEN.ordinal()), 0);
         }
     }
@@ -252,12 +295,12 @@ final class RepeatCheck {
 
     /** Whether a cancel or replace has missed the request's order. That ages like a receipt, of an account that nobody can name. */
     private boolean wasMissed(Request request) {
-        return receipts.lookUp(-request.account, idOfMiss(request)) != null;
+        return receipts.lookUp(-request.account, idOfMiss(request.order(), state.originOf(request.pair))) != null;
     }
 
     /** A cancel or replace reaches only its own pair. */
-    static long idOfMiss(Request request) {
-        return (request.order() + (request.pair + 1L) * ODD) | Long.MIN_VALUE;
+    static long idOfMiss(long order, int pair) {
+        return (order + (pair + 1L) * ODD) | Long.MIN_VALUE;
     }
 
     /** Whether every key has room for so many more requests, even if each leaves three rows. */
@@ -295,7 +338,7 @@ final class RepeatCheck {
             long kind = Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal());
             keep(from.throttle, request, kind, orders.length);
             noteSequence(from, request);
-            recorder.noteCutoff(nameOf(from), request.account, request.pair, context.micros(), seconds);
+            recorder.noteCutoff(nameOf(from), request.account, state.originOf(request.pair), context.micros(), seconds);
         }
     }
 
@@ -308,18 +351,15 @@ final class RepeatCheck {
         if (state.venue() != null && receipts.servedHistory() != state.listing().history()) {
             recorder.serveHistory(state.listing().history(), context.micros());
         }
-        int most = FILED_PER_TURN + 2 * issued;
+        recorder.setDate(seconds);
+        int most = DROPPED_PER_TURN + 2 * issued;
         issued = 0;
-        int finished = receipts.countFinished(most);
-        if (finished > 0) {
-            recorder.fileReceipts(finished, seconds);
-        }
         for (int left = most / RECEIPTS_PER_PAGE; left > 0 && isOldestPageDue(); left--) {
             recorder.dropReceiptPage();
         }
 
-        boolean more = finished == most || isOldestPageDue();
-        dueNanos = more ? nowNanos : nowNanos + FILING_NANOS;
+        boolean more = isOldestPageDue();
+        dueNanos = more ? nowNanos : nowNanos + DROPPING_NANOS;
         return more;
     }
 

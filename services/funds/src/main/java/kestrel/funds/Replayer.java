@@ -51,6 +51,8 @@ final class Replayer {
     private final Request[] requests =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
     private final int[] prefetched = new int[Lookahead.GROUP];
+    private final Decoder blob = new Decoder();
+    private byte[] body = {};
     private int changeCount;
     private int numberAt;
     private int requestAt;
@@ -76,6 +78,7 @@ final class Replayer {
         Arrays.fill(startedSlices, null);
         resultStamp = 0;
         Decoder in = batch.body();
+        body = in.array();
         while (in.hasRemaining()) {
             if (changeCount == changes.length) {
                 flush();
@@ -111,13 +114,13 @@ final class Replayer {
                 Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
                 state.operate(slice.operated());
             }
-            case TAPE_APPENDED -> {
-                flush();
-                state.tapes.append(in.count(), in.blob(new Decoder()));
-            }
-            case RENAMED -> {
-                flush();
-                state.rename(in.count(), RequestOptions.readLabel(in));
+            case TAPE_APPENDED, RENAMED -> {
+                numbers[numberAt++] = in.varint();
+                int start = in.offset();
+                in.skip(in.count());
+                numbers[numberAt++] = start;
+                numbers[numberAt++] = (long) in.offset() - start;
+                changes[changeCount++] = change;
             }
             case LADDER_CHANGED -> {
                 flush();
@@ -162,8 +165,6 @@ final class Replayer {
         changes[changeCount++] = change;
         switch (change) {
             case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
-            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
-            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
             case FILLED -> prefetch.filledOrder((int) numbers[first]);
             case POSTED -> prefetch.balance((int) numbers[first + 1]);
             default -> {}
@@ -203,6 +204,7 @@ final class Replayer {
             case VALUE_COUNTED_IN_ANY_ORDER ->
                 state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());
             case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case REBATED -> state.moveRebate(count(), number(), count(), Decoder.unzigzag(number()));
             case RELEASED -> state.release(count(), number());
             case ENDED -> {
                 int order = count();
@@ -210,6 +212,7 @@ final class Replayer {
             }
             case ENDED_RELEASING -> state.end(count(), number());
             case REPLACE_ENDED -> state.endReplace(count(), number() != 0, number(), number());
+            case STOP_PRICE_SET -> state.stops.set(count(), number());
             case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
             case RESULTS_APPLIED -> {
                 int shard = count();
@@ -241,16 +244,19 @@ final class Replayer {
 
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
             case RECEIPT_KEPT ->
-                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
-            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
-            case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
-            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
-            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
-            case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
+                state.receipts.add(number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.earlier.noteName(count(), (int) number());
+            case ORIGIN_NOTED -> state.receipts.earlier.noteOrigin(count(), (int) number());
+            case REQUEST_FINISHED -> state.receipts.earlier.finish(count(), code(OUTCOMES));
+            case IDENTIFIED -> state.receipts.identify((int) number(), (int) number());
+            case RECEIPT_FINISHED -> state.receipts.file.finish(number(), code(OUTCOMES));
+            case DATE_BEGUN -> state.receipts.date(number(), count());
+            case ORDER_FINISHED -> state.receipts.finishOrder(count(), code(OUTCOMES), number(), number());
+            case RECEIPTS_FILED -> state.receipts.earlier.fileOldest(count(), number());
             case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
             case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
-            case RECEIPTS_DATED -> state.receipts.date(number());
-            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
+            case RECEIPTS_DATED -> state.receipts.earlier.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.earlier.dropOldest(count());
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
@@ -261,9 +267,12 @@ final class Replayer {
             case KEY_NUMBER_FREED -> state.keyNumbers.free(count());
             case TIMER_STOPPED -> state.timers.stop(count());
             case TAPE_OPENED -> state.tapes.open(number(), number(), number());
+            case TAPE_APPENDED -> state.tapes.append(count(), blob().blob(blob));
+            case RENAMED -> state.rename(count(), RequestOptions.readLabel(blob()));
             case TAPE_SEALED -> state.tapes.seal(count(), number());
             case TAPE_CLAIMED -> state.tapes.setClaim(count(), number());
             case TAPE_USED -> state.tapes.noteUse(count(), number(), number() != 0);
+            case TAPE_LOCATED -> state.tapeDirectory.note(number(), number(), count());
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
@@ -271,7 +280,7 @@ final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }
@@ -309,6 +318,11 @@ final class Replayer {
 
     private long number() {
         return numbers[numberAt++];
+    }
+
+    /** With its length. */
+    private Decoder blob() {
+        return blob.wrap(body, count(), count());
     }
 
     private int count() {

@@ -11,7 +11,11 @@ import kestrel.protocol.Words;
 import kestrel.protocol.funds.Envelope;
 import org.agrona.collections.Long2LongHashMap;
 
+<<<<<<< HEAD
 /** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, a frozen account or a closed pair. */
+=======
+/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, and of each order that was given other terms than its account's. */
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 final class RevocationCheck {
     private final FundsState state;
     private final Consumer<String> violations;
@@ -24,6 +28,10 @@ final class RevocationCheck {
     }
 
     void onAccepted(Request request) {
+        if (!state.terms.fits(request)) {
+            violations.accept("request " + request.clientOrderId + " of account " + request.account
+                    + " was accepted with other fee rates or another firm than the account had");
+        }
         if (request.action != Action.REMOVE) {
             long keyTag = state.sessions.keyTag(Sessions.slotOf(request.session));
             if (state.restrictions.isRevoked(keyTag)) {

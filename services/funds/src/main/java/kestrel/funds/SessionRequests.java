@@ -27,6 +27,7 @@ public final class SessionRequests {
     private final Recorder recorder;
     private final Outbox outbox;
     private final Admission admission;
+    private final StraightPath straightPath;
     private final RequestQueues queues;
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
@@ -41,7 +42,7 @@ public final class SessionRequests {
     private int runCount;
     private int requestCount;
 
-    /** Whether {@link Admission#isCalm} holds for the rest of the group. */
+    /** Whether {@link StraightPath#isCalm} holds for the rest of the group. */
     private boolean isCalm;
 
     /** A run of requests, or the part of it that is in the group. */
@@ -72,6 +73,7 @@ public final class SessionRequests {
         this.recorder = recorder;
         this.outbox = outbox;
         this.admission = admission;
+        straightPath = admission.straightPath;
         this.queues = queues;
         this.capacity = capacity;
         this.prefetch = new Prefetch(state);
@@ -193,7 +195,7 @@ public final class SessionRequests {
     void flush() {
         if (runCount > 0) {
             prefetch.fetch();
-            isCalm = admission.isCalm(requestCount);
+            isCalm = straightPath.isCalm(requestCount);
             for (int i = 0; i < runCount; i++) {
                 decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
             }
@@ -248,14 +250,20 @@ public final class SessionRequests {
             return;
         }
         admission.count(from, run.end - first);
-        // Numbers rise within a run, so none of these has an answer.
-        boolean isStraight =
-                first < run.end && group[first].number > sessions.highest(slot) && fences.firings(slot) == 0;
+        // Numbers rise within a run. Behind a backlog they are below the highest, which cancels have raised by going
+        // ahead.
+        long highest = sessions.highest(slot);
+        straightPath.startRun(run.sender);
+        boolean isFenced = fences.firings(slot) != 0;
         for (int i = first; i < run.end; i++) {
             Request request = group[i];
-            if (!from.wasTakenEarly(request.number) && !(isStraight && isCalm && goesStraight(from, run.sender, i))) {
+            if (from.wasTakenEarly(request.number)) {
+                continue;
+            }
+            boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
+            if (!isCalm || !isNew || isFenced || !goesStraight(from, request, i)) {
                 onRequest(from, run.sender, request);
-                isCalm = isCalm && admission.isCalm(requestCount - i);
+                isCalm = isCalm && straightPath.isCalm(requestCount - i);
             }
         }
         answerRoom.enforceLimit(keyTag);
@@ -275,10 +283,10 @@ public final class SessionRequests {
         }
     }
 
-    private boolean goesStraight(Attachment from, Envelope sender, int index) {
-        Request request = group[index];
+    private boolean goesStraight(Attachment from, Request request, int index) {
         return queues.isClearFor(from, request.account)
-                && admission.acceptIfPlain(from, sender, request, prefetch.likelySubject(request, prefetched[index]));
+                && prefetch.isIdFree(request, index)
+                && straightPath.accepts(from, request, prefetch.likelySubject(request, prefetched[index]));
     }
 
     private void onRequest(Attachment from, Envelope sender, Request request) {

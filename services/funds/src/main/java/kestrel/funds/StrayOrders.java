@@ -32,6 +32,9 @@ final class StrayOrders implements Waiters.Waiter {
         if (state.orders.isOnce(order)) {
             recorder.finishOrder(order, Outcome.CANCELLED, 0, 0);
         }
+        if (state.stops.of(order) != 0) {
+            recorder.setStopPrice(order, 0);
+        }
         recorder.end(order, 0);
     }
 

@@ -58,8 +58,7 @@ class BatchAfterSplitTest {
     void oneWhoseOtherRowsAnEarlierReleaseCountedAsFailedIsKeptAndFinished() {
         split();
         FundsState state = group.machine().state();
-        Recorder earlier =
-                new Recorder(state, group, new OrderFinder(state, new Waiters(0)), new Barriers(state, group));
+        Recorder earlier = new Recorder(state, group, new OrderFinder(state, new Waiters(0)));
         int batch = earlier.startChunk("payroll", "hash", "");
         for (int row = 0; row < CHUNKS * CHUNK.size(); row++) {
             if (row % 2 == 0) {

@@ -54,7 +54,6 @@ final class FakeGroup implements LeaderContext {
     RetiredBatches ledger = RetiredBatches.UNREACHABLE;
     Heaps heaps = Heaps.UNKNOWN;
     Leadership leadership;
-    boolean watermarkRequested;
     /** Until the gateway stops keeping up with long answers. */
     long partsLeft = Long.MAX_VALUE;
 
@@ -210,12 +209,6 @@ final class FakeGroup implements LeaderContext {
     @Override
     public void requestSeal() {
         sealRequested = true;
-    }
-
-    @Override
-    public void requestWatermark() {
-        sealRequested = true;
-        watermarkRequested = true;
     }
 
     @Override

@@ -184,7 +184,6 @@ final class FakeVenue {
         }
     }
 
-    /** Watermarks come only when asked for, so a barrier that forgets to ask stays blocked. */
     void feedResults(int partition, int shard, int maxEntries) {
         FakeGroup group = groups.get(partition);
         List<Entry> log = shardLogs.get(shard);
@@ -192,7 +191,7 @@ final class FakeVenue {
             Entry entry = log.get(group.cursors[shard]++);
             group.feed(reducer -> reducer.results(shard, entry.stamp, entry.read()));
         }
-        if (group.watermarkRequested && group.cursors[shard] == log.size() && batchesMatched[shard] > 0) {
+        if (group.cursors[shard] == log.size() && batchesMatched[shard] > 0) {
             group.leadership.onShardProgress(shard, batches.get(batchesMatched[shard] - 1).stamp);
         }
     }

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.FeeClass;
 import kestrel.protocol.Key;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
@@ -33,14 +34,18 @@ import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.CallOffPartition;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.Dismiss;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.Remark;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAccounts;
+import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
@@ -177,7 +182,11 @@ class HostileClientTest {
                             (int) number(999),
                             (int) number(3))),
                     new SetFees(pair, (int) number(99), (int) number(99)),
-                    new SetPairState(pair, pick(PairState.KNOWN)),
+                    new SetPairState(pair, pick(PairState.SETTABLE)),
+                    new RelistPair(pair, number(99), number(99)),
+                    new DelistPair(pair),
+                    new SetFeeClass(new FeeClass("c", (int) -number(99), (int) number(99))),
+                    new SetAccounts(number(3), number(9), "c", "f" + random.nextInt(2)),
                     new SetFrozen(number(3), random.nextInt(4) == 0),
                     new SetHalted(random.nextInt(4) == 0),
                     new SetProtection(pair, Protection.NONE),

@@ -26,6 +26,7 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.ListPair;
+import kestrel.protocol.operate.RelistPair;
 import org.junit.jupiter.api.Test;
 
 /** Requests marked once, and the calls that tell what became of things. Funds has 48 KiB for their receipts. */
@@ -134,6 +135,7 @@ class OnceTest extends Story {
     }
 
     @Test
+<<<<<<< HEAD
     void thatRejectionAlsoStandsForAProtectWhoseTermsAreBad() {
         Request protect = new Request()
                 .protect(ANN, 1, venue.listing.pairs().size(), 5, 60_001)
@@ -144,6 +146,27 @@ class OnceTest extends Story {
                 1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
 
         assertThat(answers(protect)).containsExactly("repeated");
+=======
+    void thatRejectionAlsoStandsForAStop() {
+        Request early = buy(1, UnlistedPair.code("NEW"), 0, 0).withStop(0).with(ONCE);
+        assertThat(answers(early)).containsExactly("unknown_pair");
+        int next = venue.listing.pairs().size();
+        client.ask(new Call.Operate(
+                1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
+
+        assertThat(answers(buy(1, next, 10, 5).withStop(9).with(ONCE))).containsExactly("repeated");
+    }
+
+    @Test
+    void aResendThatIsOffTheGridOfAnApiWhichHasMissedTheRelistingIsOnlyRefused() {
+        int next = venue.listing.pairs().size();
+        client.ask(new Call.Operate(1, 1, new RelistPair(BTC_USD, 2, 2)));
+        assertThat(answers(buy(1, next, 1_000_000, 5).with(ONCE))).containsExactly("insufficient_funds");
+
+        assertThat(answers(
+                        buy(1, BTC_USD, 0, 0).with(ONCE), buy(2, BTC_USD, 0, 0).with(ONCE)))
+                .containsExactly("not_ready", "bad_price");
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     @Test

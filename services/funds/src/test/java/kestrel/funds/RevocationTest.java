@@ -106,8 +106,7 @@ class RevocationTest extends Story {
     @Test
     void theAuditNamesWhatALeaderAcceptedAllTheSame() {
         FundsState state = group.machine().state();
-        Recorder careless =
-                new Recorder(state, group, new OrderFinder(state, new Waiters(0)), new Barriers(state, group));
+        Recorder careless = new Recorder(state, group, new OrderFinder(state, new Waiters(0)));
         int batch = careless.startChunk("wire", "h", DESK.id());
         revoke();
         Request order = buy(1, BTC_USD, 1, 1);

@@ -16,6 +16,7 @@ import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
@@ -76,6 +77,9 @@ class StraightPathTest {
             FakeClient inOrder = new FakeClient(venue, 0, FakeVenue.OPERATOR, 3);
             inOrder.call(new Call.Attach(3, ++inOrder.epoch, false, true));
             clients.add(inOrder);
+            if (seed % 3 == 0) {
+                clients.add(FakeClient.attached(venue, 0, new Key("reader", "", Key.Access.READ, 1, ACCOUNTS), 4));
+            }
             List<Call.Transfers.Row> rows = new ArrayList<>();
             for (long account = 1; account <= ACCOUNTS; account++) {
                 rows.add(new Call.Transfers.Row(account, FakeVenue.USD, 100 * account * account * account));
@@ -114,6 +118,10 @@ class StraightPathTest {
                 client.sent.put(request.number, request);
                 run.add(request);
             }
+            if (random.nextInt(4) == 0) {
+                // As behind a backlog, the cancels are decided first.
+                client.sendRun(run.stream().filter(Request::cancels).toList());
+            }
             client.sendRun(run);
         }
 
@@ -146,7 +154,22 @@ class StraightPathTest {
                 request.side = side;
                 request.market = true;
             }
+            if (random.nextInt(12) == 0) {
+                spoil(request);
+            }
             return random.nextBoolean() ? identify(request) : request;
+        }
+
+        private void spoil(Request request) {
+            switch (random.nextInt(7)) {
+                case 0 -> request.side = Side.SELL;
+                case 1 -> request.tif = TimeInForce.IOC;
+                case 2 -> request.account = 0;
+                case 3 -> request.clientOrderId = 0;
+                case 4 -> request.target = 0;
+                case 5 -> request.with(RequestOptions.NONE.withSelfTrade(SelfTrade.CANCEL_MAKER));
+                default -> request.quantity = Long.MAX_VALUE / 2;
+            }
         }
 
         private Request identify(Request request) {

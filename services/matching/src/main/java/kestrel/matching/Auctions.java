@@ -37,6 +37,7 @@ final class Auctions {
     private final Expiries expiries;
     private final PriceSearch search;
     private final Uncross uncross;
+    private final Cascade cascade;
     private final WorkBudget budget;
     private final LongArray progress;
     private long nowMicros;
@@ -52,6 +53,7 @@ final class Auctions {
             Expiries expiries,
             PriceSearch search,
             Uncross uncross,
+            Cascade cascade,
             WorkBudget budget) {
         this.rules = rules;
         this.pairs = pairs;
@@ -62,6 +64,7 @@ final class Auctions {
         this.expiries = expiries;
         this.search = search;
         this.uncross = uncross;
+        this.cascade = cascade;
         this.budget = budget;
         progress = memory.newArray();
     }
@@ -99,10 +102,15 @@ final class Auctions {
     }
 
     boolean take(Prompt prompt) {
+<<<<<<< HEAD
         if (prompt.endsPause() && rules.endPausesInHalts()) {
             phases.endPause(prompt.pair());
         }
         if (!follow(pairs.get(prompt.pair()), prompt.endsPause())) {
+=======
+        // The stops that follow an uncross may trip the breaker again, and the same prompt must not end that pause too.
+        if (!(cascade.isUnderWay() ? cascade.run() : follow(pairs.get(prompt.pair()), prompt.endsPause()))) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             return false;
         }
         if (prompt.referenceTicks() != 0) {
@@ -141,7 +149,7 @@ final class Auctions {
             return false;
         }
         reopen(pair, price);
-        return true;
+        return cascade.followUncross(pair.id(), price);
     }
 
     private boolean findPrice(Pair pair) {

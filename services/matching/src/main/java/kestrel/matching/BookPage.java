@@ -20,7 +20,7 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
     private static final int SLOTS = 2048;
     private static final Side[] SIDES = Side.values();
 
-    public record Order(long account, long id, int pair, Side side, long price, long open) {
+    public record Order(long account, long id, int pair, Side side, long price, long open, long publicId) {
         /** A quote's level has no id of its own. */
         public boolean isLevel() {
             return id < 0;
@@ -47,7 +47,7 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
         int next = books.forEach(firstSlot, SLOTS, order -> {
             out.flag(true).varint(books.account(order)).varint(books.clientOrderId(order));
             out.varint(books.pair(order)).code(books.side(order));
-            out.varint(books.price(order)).varint(books.open(order));
+            out.varint(books.price(order)).varint(books.open(order)).signed(machine.publicIds.of(order));
         });
         out.flag(false).varint(next);
         out.list(
@@ -58,7 +58,8 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
     public static BookPage read(Decoder in) {
         List<Order> orders = new ArrayList<>();
         while (in.flag()) {
-            orders.add(new Order(in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint()));
+            orders.add(new Order(
+                    in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint(), in.signed()));
         }
         return new BookPage(in.count(), orders, in.list(Sequence::read));
     }

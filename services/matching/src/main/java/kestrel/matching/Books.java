@@ -1,6 +1,7 @@
 package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.setField;
 
 import java.util.function.IntConsumer;
 import kestrel.protocol.Rulebook;
@@ -30,12 +31,16 @@ final class Books {
 
     private final RecordTable orders;
     private final OwnOrders own;
+    private final OwnOrders ofFirms;
+    private final OrderTerms terms;
     private final Levels levels;
 
     Books(Memory memory, Rules rules) {
         orders = memory.newTable(FIELDS);
         levels = new Levels(memory, rules);
         own = new OwnOrders(memory.addedIn(Rulebook.V0_6));
+        ofFirms = new OwnOrders(memory.addedIn(Rulebook.V0_6));
+        terms = new OrderTerms(memory.addedIn(Rulebook.V0_6));
     }
 
     Levels levels() {
@@ -102,6 +107,29 @@ final class Books {
         return Halves.high(orders.get(order, PLACE)) & ~INDEXED;
     }
 
+    /** Whether it is a quote's. */
+    boolean isLevel(int order) {
+        return Traits.has(traits(order), Traits.LEVEL);
+    }
+
+    long rates(int order) {
+        return terms.rates(order, traits(order));
+    }
+
+    long firm(int order) {
+        return terms.firm(order, traits(order));
+    }
+
+    /** For the self-trade rule. A firm of zero is none. */
+    boolean isOf(int order, long account, long firm) {
+        return account(order) == account || (firm != 0 && firm(order) == firm);
+    }
+
+    /** Follows {@link #add} or {@link #enqueue} at once. */
+    void setTerms(int order, int traits, long rates, long firm) {
+        terms.set(order, traits, rates, firm);
+    }
+
     /** In lots, including what has filled. */
     long total(int order) {
         return orders.get(order, TOTAL);
@@ -152,29 +180,32 @@ final class Books {
         int ladder = Levels.ladder(pair, side);
         int level = levels.findOrInsert(ladder, Levels.rank(side, price));
         int last = levels.append(level, ladder, order, open);
-        long[] words = orders.edit(order);
-        int at = orders.offset(order);
-        words[at + NEIGHBOURS] = Halves.of(last, NONE);
-        words[at + PLACE] = Halves.of(traits, level);
-        words[at + TOTAL] = total;
-        words[at + OPEN] = open;
-        if (last != NONE) {
-            Halves.setLow(orders, last, NEIGHBOURS, order);
-        }
+        long row = orders.edit(order);
+        setField(row, NEIGHBOURS, Halves.of(last, NONE));
+        setField(row, PLACE, Halves.of(traits, level));
+        setField(row, TOTAL, total);
+        setField(row, OPEN, open);
+        setNext(last, order);
     }
 
     /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
     void index(int order) {
         if (!isIndexed(order)) {
             Halves.setHigh(orders, order, PLACE, traits(order) | INDEXED);
-            own.add(order, account(order), Levels.ladder(pair(order), side(order)), levels.rank(level(order)));
+            int ladder = Levels.ladder(pair(order), side(order));
+            own.add(order, account(order), ladder, rank(order));
+            if (firm(order) != 0) {
+                ofFirms.add(order, firm(order), ladder, rank(order));
+            }
         }
     }
 
-    /** As {@link #front}, among an account's orders that have been indexed. */
-    int ownFront(long account, int pair, Side side, long limit) {
+    /** As {@link #front}, among the orders of an account, and of its firm if it has one, that have been indexed. */
+    int ownFront(long account, long firm, int pair, Side side, long limit) {
         int order = own.best(account, Levels.ladder(pair, side));
-        return order != NONE && levels.rank(level(order)) <= Levels.rank(side, limit) ? order : NONE;
+        int ofFirm = firm == 0 ? NONE : ofFirms.best(firm, Levels.ladder(pair, side));
+        order = order == NONE || (ofFirm != NONE && own.isAhead(ofFirm, order)) ? ofFirm : order;
+        return order != NONE && rank(order) <= Levels.rank(side, limit) ? order : NONE;
     }
 
     /** For two orders that cross. See {@link Overlap}. */
@@ -206,19 +237,38 @@ final class Books {
 
     /** It keeps its slot and its key, and must next be given to {@link #enqueue} or {@link #forget}. */
     void dequeue(int order) {
-        if (isIndexed(order)) {
-            own.remove(order, account(order), Levels.ladder(pair(order), side(order)));
-        }
         int level = level(order);
         int previous = previous(order);
         int next = next(order);
-        levels.leave(level, previous, next, open(order));
-        if (previous != NONE) {
-            Halves.setLow(orders, previous, NEIGHBOURS, next);
+        long open = open(order);
+        if (isIndexed(order)) {
+            unindex(order);
         }
-        if (next != NONE) {
-            Halves.setHigh(orders, next, NEIGHBOURS, previous);
+        levels.leave(level, previous, next, open);
+        setNext(previous, next);
+        setPrevious(next, previous);
+    }
+
+    // These two take NONE too, whose record stays zero.
+
+    private void setNext(int order, int next) {
+        Halves.setLow(orders, order, NEIGHBOURS, next & ~Halves.ifNone(order));
+    }
+
+    private void setPrevious(int order, int previous) {
+        Halves.setHigh(orders, order, NEIGHBOURS, previous & ~Halves.ifNone(order));
+    }
+
+    private void unindex(int order) {
+        int ladder = Levels.ladder(pair(order), side(order));
+        own.remove(order, account(order), ladder);
+        if (firm(order) != 0) {
+            ofFirms.remove(order, firm(order), ladder);
         }
+    }
+
+    private long rank(int order) {
+        return levels.rank(level(order));
     }
 
     private boolean isIndexed(int order) {

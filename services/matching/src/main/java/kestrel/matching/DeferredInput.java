@@ -41,13 +41,13 @@ final class DeferredInput {
         recordsDone = 0;
     }
 
-    /** In order. The first may have been cut short. */
-    void forEachRequest(Consumer<Request> action) {
+    /** In order, after so many more records. The first may have been cut short. */
+    void forEachRequest(int skipped, Consumer<Request> action) {
         SliceReader reader = new SliceReader();
         int record = 0;
         for (byte[] slice : slices) {
             for (reader.wrap(Decoder.of(slice)); reader.hasNext(); record++) {
-                if (reader.next() == LaneRecord.REQUEST && record >= recordsDone) {
+                if (reader.next() == LaneRecord.REQUEST && record >= recordsDone + skipped) {
                     action.accept(reader.request);
                 }
             }

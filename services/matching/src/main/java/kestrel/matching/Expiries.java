@@ -4,6 +4,7 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -20,6 +21,7 @@ final class Expiries {
     private final PairRegistry pairs;
     private final Books books;
     private final Extras extras;
+    private final WaitingStops stops;
     private final Deadlines deadlines;
     private final Matcher matcher;
     private final WorkBudget budget;
@@ -27,10 +29,11 @@ final class Expiries {
     private long nowMicros;
     private int unasked;
 
-    Expiries(PairRegistry pairs, Books books, Extras extras, Matcher matcher, WorkBudget budget) {
+    Expiries(PairRegistry pairs, Books books, Extras extras, WaitingStops stops, Matcher matcher, WorkBudget budget) {
         this.pairs = pairs;
         this.books = books;
         this.extras = extras;
+        this.stops = stops;
         deadlines = extras.expiries;
         this.matcher = matcher;
         this.budget = budget;
@@ -75,8 +78,12 @@ final class Expiries {
             if (target != NONE && !endsItself && isDue(target)) {
                 end(target);
             }
+            int stop = stops.find(request.account, request.target);
+            if (stop != NONE && !endsItself && deadlines.isDue(request.account, request.target, nowMicros)) {
+                endStop(stop);
+            }
         }
-        return request.cancels() || clearBookFor(request);
+        return request.cancels() || (request.isStop() && !request.isTriggered()) || clearBookFor(request);
     }
 
     /** A level asks only whether it reaches the best order. */
@@ -90,7 +97,7 @@ final class Expiries {
                 if (budget.isSpent()) {
                     return false;
                 }
-            } else if (matcher.resting.isLevel(order)) {
+            } else if (books.isLevel(order)) {
                 levels++;
             } else {
                 break;
@@ -105,6 +112,8 @@ final class Expiries {
         long limit = request.price;
         long wanted = request.tif == TimeInForce.POST_ONLY ? 1 : request.quantity;
         int live = 0;
+        int target = request.action == Action.NEW ? NONE : books.find(request.account, request.target);
+        long firm = target == NONE ? request.get(OrderField.FIRM) : books.firm(target);
         int order = books.first(request.pair, side.opposite());
         while (order != NONE && wanted > 0 && live <= WorkBudget.MAX_TRADES + WorkBudget.MAX_OWN_ORDERS) {
             if (request.market && live == 0) {
@@ -122,9 +131,7 @@ final class Expiries {
             } else {
                 live++;
                 // A level may be pulled before the request gets to it.
-                wanted -= books.account(order) == request.account || matcher.resting.isLevel(order)
-                        ? 0
-                        : books.open(order);
+                wanted -= books.isOf(order, request.account, firm) || books.isLevel(order) ? 0 : books.open(order);
             }
             order = behind;
         }
@@ -138,14 +145,24 @@ final class Expiries {
 
     private void endFirst() {
         int order = books.find(deadlines.firstKeyA(), deadlines.firstKeyB());
-        Invariant.check(order != NONE, "only a resting order has an expiry time");
-        end(order);
+        if (order != NONE) {
+            end(order);
+        } else {
+            endStop(stops.find(deadlines.firstKeyA(), deadlines.firstKeyB()));
+        }
+    }
+
+    private void endStop(int stop) {
+        Invariant.check(stop != NONE, "only an open order has an expiry time");
+        end(stops.account(stop), stops.pair(stop), stops.clientOrderId(stop), NONE);
     }
 
     private void end(int order) {
+        end(books.account(order), books.pair(order), books.clientOrderId(order), order);
+    }
+
+    private void end(long account, int pair, long id, int likelyOrder) {
         budget.spend(WorkBudget.MAKER);
-        matcher.process(
-                removal.remove(books.account(order), books.pair(order), books.clientOrderId(order), Removal.EXPIRY),
-                order);
+        matcher.process(removal.remove(account, pair, id, Removal.EXPIRY), likelyOrder);
     }
 }

@@ -4,11 +4,13 @@ import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
+import kestrel.protocol.Trade;
 import kestrel.state.Deadlines;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
+import kestrel.state.Rules;
 
 /** What a shard keeps for orders with options: their notes and expiry times. A plain order is here only while it is partly filled. */
 final class Extras {
@@ -19,8 +21,10 @@ final class Extras {
 
     private final OrderNotes notes;
     private final PartFills plainFills;
+    private final Rules rules;
 
-    Extras(Memory memory) {
+    Extras(Memory memory, Rules rules) {
+        this.rules = rules;
         expiries = new Deadlines(memory);
         notes = new OrderNotes(memory);
         plainFills = new PartFills(memory);
@@ -66,17 +70,26 @@ final class Extras {
         return isDue(books.account(order), books.clientOrderId(order), books.traits(order), nowMicros);
     }
 
-    /** For a tracked order. Returns the value of all its fills. */
-    long addFill(long account, long clientOrderId, long price, long lots) {
-        return notes.addFill(notes.find(account, clientOrderId), price, lots);
+    /** If not, only tracked orders' filled values are known. */
+    boolean keepsTotals() {
+        return rules.keepTotals();
     }
 
-    /** The same for any other. {@code needed} says whether its value may be asked for again. */
-    long addPlainFill(long account, long clientOrderId, long filledBefore, long price, long lots, boolean needed) {
-        return needed
-                ? plainFills.addFill(account, clientOrderId, filledBefore, price, lots)
-                : OrderState.valueAfter(
-                        filledBefore, plainFills.value(account, clientOrderId, filledBefore), price, lots);
+    /**
+     * Counts a trade for one of its orders, and returns the value of all that order's fills.
+     *
+     * @param goesOn whether the order may be described again
+     */
+    long addFill(long account, long clientOrderId, int traits, long filledBefore, Trade trade, boolean goesOn) {
+        if (Traits.has(traits, Traits.TRACKED)) {
+            return notes.addFill(notes.find(account, clientOrderId), trade.price, trade.quantity);
+        } else if (!keepsTotals()) {
+            return 0;
+        } else if (goesOn) {
+            return plainFills.addFill(account, clientOrderId, filledBefore, trade.price, trade.quantity);
+        }
+        long value = plainFills.value(account, clientOrderId, filledBefore);
+        return OrderState.valueAfter(filledBefore, value, trade.price, trade.quantity);
     }
 
     OrderState describe(long account, long clientOrderId, long price, long total, long open) {

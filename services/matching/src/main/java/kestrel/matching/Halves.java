@@ -1,5 +1,8 @@
 package kestrel.matching;
 
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
+
 import kestrel.state.RecordTable;
 
 /** Two ints in one field of a record. Slots are ints, so this keeps an order and a level at 56 bytes each. */
@@ -20,15 +23,18 @@ final class Halves {
         return (int) word;
     }
 
+    /** All bits if the slot is NONE, and else none. Whether an order has a neighbour cannot be predicted, so nothing branches on it. */
+    static int ifNone(int slot) {
+        return (slot - 1) >> (Integer.SIZE - 1);
+    }
+
     static void setHigh(RecordTable table, int slot, int field, int value) {
-        long[] words = table.edit(slot);
-        int at = table.offset(slot) + field;
-        words[at] = of(value, low(words[at]));
+        long row = table.edit(slot);
+        setField(row, field, of(value, low(field(row, field))));
     }
 
     static void setLow(RecordTable table, int slot, int field, int value) {
-        long[] words = table.edit(slot);
-        int at = table.offset(slot) + field;
-        words[at] = of(high(words[at]), value);
+        long row = table.edit(slot);
+        setField(row, field, of(high(field(row, field)), value));
     }
 }

@@ -1,6 +1,8 @@
 package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
 
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
@@ -86,15 +88,18 @@ final class LevelPages {
         return (pages.get(page, IN_USE) & 1L << rank) == 0 ? NONE : levelAt(page, rank);
     }
 
-    int addLevel(int page, long rank) {
-        pages.set(page, IN_USE, pages.get(page, IN_USE) | 1L << rank);
+    /** It may be in use already. */
+    int useLevel(int page, long rank) {
+        long row = pages.edit(page);
+        setField(row, IN_USE, field(row, IN_USE) | 1L << rank);
         return levelAt(page, rank);
     }
 
     /** Returns whether its page has others. */
     boolean removeLevel(int level) {
-        long others = pages.get(pageOf(level), IN_USE) & ~(1L << ~level);
-        pages.set(pageOf(level), IN_USE, others);
+        long row = pages.edit(pageOf(level));
+        long others = field(row, IN_USE) & ~(1L << ~level);
+        setField(row, IN_USE, others);
         rows.set(~level, Levels.QUEUE, 0);
         return others != 0;
     }
@@ -120,12 +125,8 @@ final class LevelPages {
         return rows.get(~level, field);
     }
 
-    long[] edit(int level) {
+    long edit(int level) {
         return rows.edit(~level);
-    }
-
-    int offset(int level) {
-        return rows.offset(~level);
     }
 
     private static int firstOf(int page, long inUse) {

@@ -1,6 +1,7 @@
 package kestrel.matching;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.setField;
 
 import kestrel.state.LongArray;
 import kestrel.state.RecordTable;
@@ -152,10 +153,9 @@ final class LevelTree {
     }
 
     private int join(int node, int left, int right, int heightBelow) {
-        long[] words = nodes.edit(node);
-        int at = nodes.offset(node);
-        words[at + CHILDREN] = Halves.of(left, right);
-        words[at + HEIGHT] = 1L + heightBelow;
+        long row = nodes.edit(node);
+        setField(row, CHILDREN, Halves.of(left, right));
+        setField(row, HEIGHT, 1L + heightBelow);
         return node;
     }
 

@@ -1,5 +1,7 @@
 package kestrel.matching;
 
+import static kestrel.state.LongArray.field;
+import static kestrel.state.LongArray.setField;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Rulebook;
@@ -52,6 +54,14 @@ final class Levels {
         return pair * 2 + side.ordinal();
     }
 
+    static int pairOf(int ladder) {
+        return ladder >> 1;
+    }
+
+    static Side sideOf(int ladder) {
+        return SIDES[ladder & 1];
+    }
+
     static long rank(Side side, long price) {
         // Without a branch, which could not be predicted.
         return price * (2L * side.ordinal() - 1);
@@ -69,11 +79,11 @@ final class Levels {
     }
 
     int pair(int level) {
-        return ladderOf(level) / 2;
+        return pairOf(ladderOf(level));
     }
 
     Side side(int level) {
-        return SIDES[ladderOf(level) & 1];
+        return sideOf(ladderOf(level));
     }
 
     long rank(int level) {
@@ -94,11 +104,10 @@ final class Levels {
 
     /** Puts an order with these lots at the back of the queue, and returns the one that was there. */
     int append(int level, int ladder, int order, long lots) {
-        long[] words = edit(level);
-        int at = offset(level);
-        long queue = words[at + QUEUE];
-        words[at + QUEUE] = Halves.of(queue == 0 ? order : Halves.high(queue), order);
-        words[at + LOTS] += lots;
+        long row = edit(level);
+        long queue = field(row, QUEUE);
+        setField(row, QUEUE, Halves.of(Halves.high(queue) | (order & Halves.ifNone(Halves.low(queue))), order));
+        setField(row, LOTS, field(row, LOTS) + lots);
         // This checks the level's sum for overflow too.
         ladders.add(ladder, LADDER_LOTS, lots);
         return Halves.low(queue);
@@ -106,13 +115,11 @@ final class Levels {
 
     /** Takes out an order that had these neighbours and lots. The level goes with its last order. */
     void leave(int level, int previous, int next, long lots) {
-        long[] words = edit(level);
-        int at = offset(level);
         int ladder = ladderOf(level);
-        long queue = words[at + QUEUE];
-        words[at + QUEUE] =
-                Halves.of(previous == NONE ? next : Halves.high(queue), next == NONE ? previous : Halves.low(queue));
-        words[at + LOTS] -= lots;
+        long row = edit(level);
+        long ends = Halves.of(Halves.ifNone(previous), Halves.ifNone(next));
+        setField(row, QUEUE, (field(row, QUEUE) & ~ends) | (Halves.of(next, previous) & ends));
+        setField(row, LOTS, field(row, LOTS) - lots);
         ladders.add(ladder, LADDER_LOTS, -lots);
         if ((previous | next) == NONE) {
             remove(level);
@@ -128,7 +135,8 @@ final class Levels {
     }
 
     void addLots(int level, long lots) {
-        edit(level)[offset(level) + LOTS] += lots;
+        long row = edit(level);
+        setField(row, LOTS, field(row, LOTS) + lots);
         ladders.add(ladderOf(level), LADDER_LOTS, lots);
     }
 
@@ -154,21 +162,10 @@ final class Levels {
 
     int findOrInsert(int ladder, long rank) {
         int page = pages.find(ladder, rank);
-        int level = page == NONE ? nodes.find(ladder, rank) : pages.findLevel(page, rank);
-        if (level != NONE) {
-            return level;
-        }
         int best = best(ladder);
-        if (page == NONE && mayStartPage(ladder, rank, best)) {
-            page = startPage(ladder, rank);
-        }
-        if (page == NONE) {
-            level = nodes.insert(ladder, rank);
-            tree.add(ladder, level);
-        } else {
-            level = pages.addLevel(page, rank);
-        }
-        if (best == NONE || rank < rank(best)) {
+        boolean isBest = best == NONE || rank < rank(best);
+        int level = page != NONE ? pages.useLevel(page, rank) : findOrInsertOutsidePages(ladder, rank, best);
+        if (isBest) {
             ladders.set(ladder, BEST, level);
         }
         return level;
@@ -177,21 +174,36 @@ final class Levels {
     /** It has no lots left. */
     void remove(int level) {
         int ladder = ladderOf(level);
-        boolean paged = LevelPages.holds(level);
-        boolean pageStays = paged && pages.removeLevel(level);
-        if (!pageStays) {
-            int node = paged ? pages.end(LevelPages.pageOf(level)) : level;
-            tree.remove(ladder, node);
-            nodes.remove(node);
-        }
-        if (best(ladder) == level) {
-            ladders.set(ladder, BEST, pageStays ? pages.first(LevelPages.pageOf(level)) : firstOf(tree.first(ladder)));
+        if (!LevelPages.holds(level) || !pages.removeLevel(level)) {
+            removeWithNode(ladder, level);
+        } else if (best(ladder) == level) {
+            ladders.set(ladder, BEST, pages.first(LevelPages.pageOf(level)));
         }
     }
 
     /** The longest path through the ladder's tree. */
     int depth(int ladder) {
         return tree.depth(ladder);
+    }
+
+    private int findOrInsertOutsidePages(int ladder, long rank, int best) {
+        int level = nodes.find(ladder, rank);
+        if (level == NONE && mayStartPage(ladder, rank, best)) {
+            level = pages.useLevel(startPage(ladder, rank), rank);
+        } else if (level == NONE) {
+            level = nodes.insert(ladder, rank);
+            tree.add(ladder, level);
+        }
+        return level;
+    }
+
+    private void removeWithNode(int ladder, int level) {
+        int node = LevelPages.holds(level) ? pages.end(LevelPages.pageOf(level)) : level;
+        tree.remove(ladder, node);
+        nodes.remove(node);
+        if (best(ladder) == level) {
+            ladders.set(ladder, BEST, firstOf(tree.first(ladder)));
+        }
     }
 
     private boolean mayStartPage(int ladder, long rank, int best) {
@@ -225,15 +237,11 @@ final class Levels {
         return LevelPages.holds(level) ? pages.get(level, field) : nodes.get(level, field);
     }
 
-    private long[] edit(int level) {
+    private long edit(int level) {
         return LevelPages.holds(level) ? pages.edit(level) : nodes.edit(level);
     }
 
-    private int offset(int level) {
-        return LevelPages.holds(level) ? pages.offset(level) : nodes.offset(level);
-    }
-
-    private int ladderOf(int level) {
+    int ladderOf(int level) {
         return LevelPages.holds(level) ? pages.ladder(level) : (int) nodes.keyA(level);
     }
 }

@@ -28,7 +28,7 @@ final class MakerProtection {
     private final Quoting quoting;
     private final WorkBudget budget;
     private final ResultWriter results;
-    /** In lots, by pair. */
+    /** In base units, by the pair's origin, so that it outlasts a relisting. */
     private final FillLimits byPair;
     /** In units, by quote asset. */
     private final FillLimits byValue;
@@ -51,7 +51,8 @@ final class MakerProtection {
     /** One by value has come ahead of its request, to every shard. */
     void set(Pair pair, Request protect) {
         if (protect.get(OrderField.BY_VALUE) == 0) {
-            byPair.set(protect.account, pair.id(), protect.quantity, protect.get(OrderField.WINDOW_MILLIS));
+            long units = pair.baseUnits(Math.min(protect.quantity, Long.MAX_VALUE / pair.lotUnits()));
+            byPair.set(protect.account, pair.origin(), units, protect.get(OrderField.WINDOW_MILLIS));
             results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair));
         }
     }
@@ -71,7 +72,7 @@ final class MakerProtection {
     }
 
     boolean hasTripped(long account, Pair pair) {
-        return byPair.hasTripped(account, pair.id()) || byValue.hasTripped(account, pair.quote());
+        return byPair.hasTripped(account, pair.origin()) || byValue.hasTripped(account, pair.quote());
     }
 
     /**
@@ -80,7 +81,7 @@ final class MakerProtection {
      * @param atOnce false for a {@code fok} and an uncross, which finish first
      */
     void onFill(long account, Pair pair, Trade trade, long micros, boolean atOnce) {
-        if (byPair.count(account, pair.id(), trade.quantity, micros)) {
+        if (byPair.count(account, pair.origin(), pair.baseUnits(trade.quantity), micros)) {
             pull(Cause.TRIP, account, pair, atOnce);
         }
         if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity), micros)) {

@@ -8,9 +8,11 @@ import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange.Cause;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
@@ -51,10 +53,15 @@ final class Matcher {
     private final Trade trade = new Trade();
     private final Quoting quoting;
     private final MakerProtection protection;
-    final RestingOrders resting;
+    private final StopOrders stops;
+    private final PlaceNames publicIds;
+    private final RestingOrder targets;
+    private final RestingOrder makers;
 
     // The order being matched, and what it has left. They mean nothing between requests.
     private int traits;
+    private long rates;
+    private long firm;
     private long openLots;
     private long lockedUnits;
     private long limit;
@@ -77,6 +84,7 @@ final class Matcher {
     private boolean stateWanted;
 
     private long nowMicros;
+    private boolean late;
 
     /** The trades of the entry that is being written. */
     final TradeExtract forSettlement = new TradeExtract();
@@ -85,9 +93,11 @@ final class Matcher {
             PairRegistry pairs,
             Books books,
             Extras extras,
-            RestingOrders resting,
+            RestingOrder resting,
             Quoting quoting,
             MakerProtection protection,
+            StopOrders stops,
+            PlaceNames publicIds,
             PriceLimits limits,
             Breakers breakers,
             Phases phases,
@@ -106,14 +116,26 @@ final class Matcher {
         this.phases = phases;
         this.overlap = overlap;
         this.results = results;
-        this.resting = resting;
+        targets = resting.another();
+        makers = resting.another();
         this.quoting = quoting;
         this.protection = protection;
+        this.stops = stops;
+        this.publicIds = publicIds;
     }
 
     /** Sets the logical time of the requests that follow. */
     void setTime(long micros) {
         nowMicros = micros;
+    }
+
+    /** Whether the requests that follow come so long after their acknowledgement that the market has moved on without them. */
+    void setLate(boolean value) {
+        late = value;
+    }
+
+    private boolean isStale(Pair pair, Request request) {
+        return late || (!pair.state().takes(request) && rules.holdToPairState());
     }
 
     /** If so, {@link #resume} must be given the last request before anything else happens. */
@@ -133,10 +155,18 @@ final class Matcher {
 
     void process(Request request, int likelyTarget) {
         Pair pair = pairs.get(request.pair);
-        int target = request.action == Action.NEW ? NONE : target(request, likelyTarget);
+        RestingOrder target = request.action == Action.NEW
+                ? null
+                : targets.find(request.account, request.target, request.pair, likelyTarget);
         stateWanted = !request.isPlain() && request.options.isTracked();
-        boolean inVain = request.action == Action.REMOVE && target == NONE && !removesLevels(request);
+        boolean inVain = request.action == Action.REMOVE
+                && target == null
+                && !removesLevels(request)
+                && stops.targetOf(request) == NONE;
         results.request(request, inVain ? 0 : pairs.nextPairSeq(request.pair));
+        if (target == null && stops.take(pair, request, nowMicros, isStale(pair, request))) {
+            return;
+        }
         switch (request.action) {
             case NEW -> place(pair, request);
             case CANCEL -> endRequest(request, takeOff(pair, target, Outcome.CANCELLED, 0));
@@ -213,6 +243,9 @@ final class Matcher {
         if (cutShort) {
             out.varint(traits).varint(openLots).varint(lockedUnits);
             out.varint(limit).varint(collar).varint(trades).varint(ownOrders);
+            if (Traits.has(traits, Traits.ANY_TERMS)) {
+                out.varint(rates).varint(firm);
+            }
         }
     }
 
@@ -229,12 +262,16 @@ final class Matcher {
             collar = in.varint();
             trades = in.count();
             ownOrders = in.count();
+            rates = Traits.has(traits, Traits.ANY_TERMS) ? in.varint() : 0;
+            firm = Traits.has(traits, Traits.ANY_TERMS) ? in.varint() : 0;
         }
     }
 
     private void place(Pair pair, Request request) {
         Invariant.check(request.quantity > 0 && (request.market || request.price > 0), "an order's terms are positive");
         traits = Traits.of(request);
+        rates = request.get(OrderField.FEE_RATES);
+        firm = request.get(OrderField.FIRM);
         openLots = request.quantity;
         lockedUnits = request.locked;
         if (Traits.has(traits, Extras.ANY)) {
@@ -243,6 +280,10 @@ final class Matcher {
         TimeInForce tif = request.market ? TimeInForce.IOC : request.tif;
         if (Traits.has(traits, Traits.EXPIRES) && request.options.expiresAt() <= nowMicros) {
             expire(request, Detail.DEADLINE);
+        } else if (pair.state().hasEnded()) {
+            endOrder(request, Relisting.outcomeOn(pair));
+        } else if (request.isTriggered() ? !pair.state().takes(request) : isStale(pair, request)) {
+            endOrder(request, Outcome.STALE);
         } else if (!tif.canRest() && phases.collects(pair.id())) {
             endOrder(request, Outcome.AUCTION);
         } else if (tif == TimeInForce.POST_ONLY && crosses(request)) {
@@ -266,6 +307,12 @@ final class Matcher {
         } else if (protection.hasTripped(quote.account, pair)) {
             results.ladder(quoting.place(pair, quote, Ladder.EMPTY));
             outcome = Outcome.PROTECTION_TRIPPED;
+        } else if (pair.state().hasEnded()) {
+            results.ladder(quoting.place(pair, quote, Ladder.EMPTY));
+            outcome = Relisting.outcomeOn(pair);
+        } else if (isStale(pair, quote)) {
+            results.ladder(quoting.place(pair, quote, Ladder.EMPTY));
+            outcome = Outcome.STALE;
         } else if (quoting.prepareFor(pair.id(), asked, goesOn)) {
             results.ladder(quoting.place(pair, quote, asked));
         } else {
@@ -275,7 +322,7 @@ final class Matcher {
         results.done(Subject.REQUEST, quote.side, outcome == null ? Outcome.APPLIED : outcome, 0);
     }
 
-    private void remove(Pair pair, Request removal, int target) {
+    private void remove(Pair pair, Request removal, @Nullable RestingOrder target) {
         if (removesLevels(removal)) {
             results.ladder(quoting.pull(Cause.REQUEST, removal.account, pair));
         } else {
@@ -288,46 +335,51 @@ final class Matcher {
     }
 
     /** Ends a request's target, if it is there, and returns the request's own outcome. */
-    private Outcome takeOff(Pair pair, int order, Outcome outcome, long alsoReleased) {
-        if (order == NONE) {
+    private Outcome takeOff(Pair pair, @Nullable RestingOrder order, Outcome outcome, long alsoReleased) {
+        if (order == null) {
             return Outcome.TOO_LATE;
         }
-        if (stateWanted || Traits.has(books.traits(order), Traits.TRACKED)) {
-            reported = resting.describe(order);
+        if (stateWanted || order.has(Traits.TRACKED)) {
+            reported = order.describe();
             results.orderState(reported);
-        } else if (resting.hasTraded(order)) {
-            results.orderState(resting.describe(order));
+        } else if (order.hasTraded()) {
+            results.orderState(order.describe());
         }
-        results.done(
-                Subject.TARGET, books.side(order), outcome, Math.addExact(resting.lockOf(pair, order), alsoReleased));
-        resting.discard(order);
+        results.done(Subject.TARGET, order.side(), outcome, Math.addExact(order.lock(pair), alsoReleased));
+        order.discard();
         return Outcome.APPLIED;
     }
 
     /** If it applies, the request's lock becomes part of the order's. */
-    private Outcome replace(Pair pair, Request request, int order) {
-        if (order == NONE || books.side(order) != request.side) {
+    private Outcome replace(Pair pair, Request request, @Nullable RestingOrder order) {
+        if (order == null || order.side() != request.side) {
             return Outcome.TOO_LATE;
         }
-        Invariant.check(request.price > 0, "a replace's price is positive");
-        long total = books.total(order);
-        traits = books.traits(order);
-        openLots = request.quantity - (total - books.open(order));
-        lockedUnits = Math.addExact(resting.lockOf(pair, order), request.locked);
+        Invariant.check(request.price > 0 || request.isStop(), "a replace's price is positive");
+        long total = order.total;
+        traits = order.traits;
+        rates = order.rates();
+        firm = order.firm();
+        openLots = request.quantity - (total - order.open);
+        lockedUnits = Math.addExact(order.lock(pair), request.locked);
         if (stateWanted || Traits.has(traits, Traits.TRACKED)) {
-            reported = resting.describe(order);
+            reported = order.describe();
         }
-        if (openLots <= 0) {
+        if (request.isStop()) {
+            return Outcome.WRONG_TYPE;
+        } else if (openLots <= 0) {
             takeOff(pair, order, Outcome.CANCELLED, request.locked);
-        } else if (request.price == books.price(order) && request.quantity <= total) {
-            books.shrink(order, total - request.quantity);
-            reportResting(pair, request);
+        } else if (request.price == order.price && request.quantity <= total) {
+            books.shrink(order.slot, total - request.quantity);
+            results.stillResting(openLots, beginResting(pair, request), publicIds.of(order.slot));
+        } else if (isStale(pair, request)) {
+            return Outcome.STALE;
         } else if (lotsPaidFor(pair, request.side, request.price) < openLots) {
             return Outcome.SHORT_LOCK;
         } else if ((Traits.has(traits, Traits.POST_ONLY) || request.tif == TimeInForce.POST_ONLY) && crosses(request)) {
             return Outcome.WOULD_CROSS;
         } else {
-            books.remove(order);
+            books.remove(order.slot);
             match(pair, request);
         }
         return applied(request);
@@ -363,39 +415,45 @@ final class Matcher {
      */
     private void sweep(Pair pair, Request request, boolean watchesExpiries) {
         Side side = request.side;
-        long lotsBefore = openLots;
-        for (int makers = 0; openLots > 0; makers++) {
-            int maker = books.front(pair.id(), side.opposite(), limit);
-            long lots = maker == NONE ? 0 : Math.min(openLots, books.open(maker));
-            if (lots > 0 && request.market) {
-                lots = Math.min(lots, lotsPaidFor(pair, side, books.price(maker)));
+        int fetched = SweepPrefetch.UNFETCHED;
+        for (int met = 0; openLots > 0; met++) {
+            int front = books.front(pair.id(), side.opposite(), limit);
+            if (front == NONE) {
+                break;
+            }
+            RestingOrder maker = makers.read(front);
+            long lots = Math.min(openLots, maker.open);
+            if (request.market) {
+                lots = Math.min(lots, lotsPaidFor(pair, side, maker.price));
             }
             if (lots == 0) {
                 break;
             }
-            if (PriceLimits.isBeyond(side, books.price(maker), collar)) {
+            if (PriceLimits.isBeyond(side, maker.price, collar)) {
                 endOrder(request, Outcome.PRICE_COLLAR);
                 return;
             }
-            if (budget.isEnoughForOne(makers)) {
+            // A firm's order may so far have ended only other accounts' orders, and no piece ends before its own first
+            // event.
+            if (budget.isEnoughForOne(met) && (firm == 0 || trades > 0)) {
                 cutShort = true;
                 return;
             }
-            if (SweepPrefetch.isDue(makers)) {
-                ahead.fetch(maker, makers, lotsBefore - openLots, openLots);
+            if (met == fetched) {
+                fetched += ahead.fetch(front, met, openLots, Levels.rank(side.opposite(), limit));
             }
-            boolean own = books.account(maker) == request.account;
-            if (!countMaker(own) || (watchesExpiries && extras.isDue(books, maker, nowMicros))) {
-                endOrder(request, Outcome.WORK_LIMIT);
+            boolean own = maker.isOf(request.account, firm);
+            if (!countMaker(own) || (watchesExpiries && extras.isDue(books, front, nowMicros))) {
+                endAtWorkLimit(request);
                 return;
             }
             budget.spend(WorkBudget.MAKER);
             if (own) {
-                if (!passOwnOrder(pair, maker)) {
+                if (!passOwnOrder(pair, request, maker)) {
                     endOrder(request, Outcome.SELF_TRADE);
                     return;
                 }
-            } else if (breakers.admit(pair, books.price(maker))) {
+            } else if (breakers.admit(pair, maker.price)) {
                 fill(pair, request, maker, lots);
             } else {
                 trip(pair, request);
@@ -431,13 +489,13 @@ final class Matcher {
             cutShort = true;
             return;
         }
-        for (int own; (own = books.ownFront(request.account, pair.id(), opposite, limit)) != NONE; ) {
+        for (int own; (own = books.ownFront(request.account, firm, pair.id(), opposite, limit)) != NONE; ) {
             if (!countMaker(true) || extras.isDue(books, own, nowMicros)) {
-                endOrder(request, Outcome.WORK_LIMIT);
+                endAtWorkLimit(request);
                 return;
             }
             budget.spend(WorkBudget.MAKER);
-            if (!passOwnOrder(pair, own)) {
+            if (!passOwnOrder(pair, request, makers.read(own))) {
                 endOrder(request, Outcome.SELF_TRADE);
                 return;
             }
@@ -448,7 +506,9 @@ final class Matcher {
     private int rest(Pair pair, Request request) {
         int order = books.add(
                 request.account, request.order(), pair.id(), request.side, limit, request.quantity, openLots, traits);
-        reportResting(pair, request);
+        books.setTerms(order, traits, rates, firm);
+        publicIds.set(order, PublicIds.ofOrder(pairs.lastPairSeq(pair.id())));
+        results.resting(openLots, beginResting(pair, request));
         return order;
     }
 
@@ -457,6 +517,21 @@ final class Matcher {
             results.detail(detail);
         }
         endOrder(request, Outcome.EXPIRED);
+    }
+
+    private void endAtWorkLimit(Request request) {
+        if (rules.giveDetails()) {
+            results.detail(whyWorkStopped());
+        }
+        endOrder(request, Outcome.WORK_LIMIT);
+    }
+
+    /** The counts include the resting order at which it stopped. */
+    private Detail whyWorkStopped() {
+        if (trades > WorkBudget.MAX_TRADES) {
+            return Detail.TRADES;
+        }
+        return ownOrders > WorkBudget.MAX_OWN_ORDERS ? Detail.OWN_ORDERS : Detail.MAKER_EXPIRY;
     }
 
     private Detail whyMarketStopped(Pair pair, Side side) {
@@ -472,50 +547,56 @@ final class Matcher {
     }
 
     /** Prevents a self-trade, and returns whether the order being matched goes on. */
-    private boolean passOwnOrder(Pair pair, int maker) {
+    private boolean passOwnOrder(Pair pair, Request request, RestingOrder maker) {
         SelfTrade choice = Traits.selfTrade(traits);
-        if (choice != SelfTrade.CANCEL_TAKER && resting.isLevel(maker)) {
-            results.ladder(quoting.end(pair, maker, Outcome.SELF_TRADE));
+        boolean sameAccount = maker.account == request.account;
+        if (choice != SelfTrade.CANCEL_TAKER && maker.isLevel()) {
+            results.ladder(quoting.end(sameAccount ? Cause.REQUEST : Cause.FIRM, pair, maker.slot, Outcome.SELF_TRADE));
         } else if (choice != SelfTrade.CANCEL_TAKER) {
-            if (Traits.has(books.traits(maker), Traits.TRACKED) || resting.hasTraded(maker)) {
-                results.orderState(resting.describe(maker));
+            if (maker.has(Traits.TRACKED) || maker.hasTraded()) {
+                results.orderState(maker.describe());
             }
-            results.ownMakerDone(books.clientOrderId(maker), books.side(maker), resting.lockOf(pair, maker));
-            resting.discard(maker);
+            if (sameAccount) {
+                results.ownMakerDone(maker.key, maker.side(), maker.lock(pair));
+            } else {
+                results.firmMakerDone(maker.account, maker.key, maker.side(), maker.lock(pair));
+            }
+            maker.discard();
         }
         return choice == SelfTrade.CANCEL_MAKER;
     }
 
-    private void fill(Pair pair, Request request, int maker, long lots) {
+    private void fill(Pair pair, Request request, RestingOrder maker, long lots) {
         Side side = request.side;
-        long price = books.price(maker);
+        long price = maker.price;
         long paid = pair.paid(side, price, lots);
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
-        resting.setMaker(trade, maker);
+        maker.make(trade);
         trade.price = price;
         limits.onTrade(pair.id(), price);
+        stops.onTrade(pair.id(), price);
         trade.quantity = lots;
-        trade.makerFee = Pair.fee(paid, pair.makerFeeBps());
-        trade.takerFee = Pair.fee(pair.received(side, price, lots), pair.takerFeeBps());
+        trade.takerRates = rates;
+        trade.charge(pair, paid, pair.received(side, price, lots));
         trade.takerReleased = request.market ? 0 : pair.paid(side, request.price, lots) - paid;
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
         long takerFilled = request.quantity - openLots;
-        long makerValue = resting.count(trade, maker);
-        long takerValue = resting.count(
-                trade, request.account, request.order(), traits, takerFilled, openLots > 0 || stateWanted);
+        long makerValue = maker.count(trade);
+        long takerValue = extras.addFill(
+                request.account, request.order(), traits, takerFilled - lots, trade, openLots > 0 || stateWanted);
         if (rules.keepTotals()) {
-            trade.totals.set(resting.filledAfter(maker, lots), makerValue, takerFilled, takerValue);
+            trade.totals.set(maker.filledAfter(lots), makerValue, takerFilled, takerValue);
         }
         reportState(request, false);
-        OrderState makerState = resting.describeAfter(maker, lots);
+        OrderState makerState = maker.describeAfter(lots);
         if (makerState != null) {
             results.makerState(makerState);
         }
         results.trade(trade);
-        forSettlement.add(request, pairs.lastPairSeq(pair.id()), trade);
-        if (resting.fill(maker, lots)) {
+        forSettlement.addLastOf(results, request, pairs.lastPairSeq(pair.id()));
+        if (maker.fill(lots)) {
             if (makerState != null) {
                 results.makerState(makerState);
             }
@@ -526,11 +607,12 @@ final class Matcher {
         }
     }
 
-    private void reportResting(Pair pair, Request request) {
+    /** Writes what goes before the event, and returns what that releases. */
+    private long beginResting(Pair pair, Request request) {
         long excess = lockedUnits - pair.paid(request.side, request.price, openLots);
         Invariant.check(excess >= 0, "a resting order's lock pays for it");
         reportState(request, hasTraded(request));
-        results.resting(openLots, excess);
+        return excess;
     }
 
     /** Ends the order being matched, which is not on the book. */
@@ -580,7 +662,11 @@ final class Matcher {
         if (budget.isChargeable(trades + ownOrders)) {
             results.visitedInVain(trades + ownOrders);
         }
-        endOrder(request, outcome);
+        if (outcome == Outcome.WORK_LIMIT) {
+            endAtWorkLimit(request);
+        } else {
+            endOrder(request, outcome);
+        }
     }
 
     /** Unless the account's own orders are passed over, only what is ahead of them counts. */
@@ -598,7 +684,7 @@ final class Matcher {
                 maker != NONE && !PriceLimits.isBeyond(side, books.price(maker), furthest);
                 maker = books.behind(maker)) {
             budget.spend(1);
-            boolean own = books.account(maker) == fok.account;
+            boolean own = books.isOf(maker, fok.account, firm);
             if (own ? !passOwn : !breakers.wouldAdmit(pair, firstPrice, books.price(maker))) {
                 break;
             }
@@ -627,11 +713,6 @@ final class Matcher {
 
     private static boolean isFok(Request request) {
         return request.action == Action.NEW && !request.market && request.tif == TimeInForce.FOK;
-    }
-
-    private int target(Request request, int likely) {
-        int order = books.find(request.account, request.target, likely);
-        return order != NONE && books.pair(order) == request.pair ? order : NONE;
     }
 
     /** Whether it would trade at once. */

@@ -3,11 +3,11 @@ package kestrel.matching;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LadderChange;
-import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
@@ -44,14 +44,20 @@ public final class MatchingMachine implements DerivedMachine {
     private final PairRegistry pairs;
     private final Books books;
     private final Extras extras;
+    final PlaceNames publicIds;
+    private final QuotedLevels quoted;
     private final WorkBudget budget;
     private final Matcher matcher;
     private final MakerProtection protection;
     private final Expiries expiries;
+    private final WaitingStops waiting;
+    private final Cascade cascade;
     private final PriceLimits limits;
     private final Breakers breakers;
     private final Phases phases;
     private final Auctions auctions;
+    private final StrandedOrders stranded;
+    private final Relisting relisting;
     private final Prefetch prefetch;
     private final Request[] group =
             Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
@@ -70,15 +76,19 @@ public final class MatchingMachine implements DerivedMachine {
         pairs = new PairRegistry(memory);
         books = new Books(memory, rules);
         budget = new WorkBudget(rules, tradesPerEntry);
-        extras = new Extras(memory);
+        extras = new Extras(memory, rules);
         limits = new PriceLimits(memory, pairs, rules);
         Memory added = memory.addedIn(Rulebook.V0_6);
         breakers = new Breakers(added, limits, rules);
         phases = new Phases(added, pairs, results);
         Overlap overlap = new Overlap(added, books, budget);
-        RestingOrders resting = new RestingOrders(books, extras, new QuotedLevels(added), rules);
-        Quoting quoting = new Quoting(pairs, books, resting, limits, phases, overlap, budget);
+        quoted = new QuotedLevels(added);
+        RestingOrder resting = new RestingOrder(books, extras, quoted);
+        publicIds = new PlaceNames(added, rules);
+        Quoting quoting = new Quoting(pairs, books, publicIds, quoted, resting, limits, phases, overlap, budget);
         protection = new MakerProtection(added, pairs, quoting, budget, results);
+        waiting = new WaitingStops(added, extras.expiries);
+        StopOrders stops = new StopOrders(pairs, waiting, limits, results);
         matcher = new Matcher(
                 pairs,
                 books,
@@ -86,6 +96,8 @@ public final class MatchingMachine implements DerivedMachine {
                 resting,
                 quoting,
                 protection,
+                stops,
+                publicIds,
                 limits,
                 breakers,
                 phases,
@@ -93,11 +105,19 @@ public final class MatchingMachine implements DerivedMachine {
                 rules,
                 budget,
                 results);
-        expiries = new Expiries(pairs, books, extras, matcher, budget);
+        expiries = new Expiries(pairs, books, extras, waiting, matcher, budget);
+        cascade = new Cascade(pairs, waiting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, matcher.forSettlement);
+<<<<<<< HEAD
         auctions =
                 new Auctions(added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
+=======
+        auctions = new Auctions(
+                added, pairs, phases, limits, breakers, overlap, expiries, search, uncross, cascade, budget);
+        stranded = new StrandedOrders(added, books, waiting, matcher, budget);
+        relisting = new Relisting(pairs, books, waiting, matcher, budget, phases, limits, breakers);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         prefetch = new Prefetch(books, extras);
     }
 
@@ -149,6 +169,11 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     @Override
+    public long lastCost() {
+        return budget.spent();
+    }
+
+    @Override
     public void setAside(List<Long> fromStamps) {
         held.setAside(fromStamps);
     }
@@ -182,6 +207,7 @@ public final class MatchingMachine implements DerivedMachine {
     /** Goes through the rest of a slice, and returns the number of the record for which the entry has no room. */
     private int match(SliceReader rest, int firstRecord) {
         rules.begin(rest.rules());
+        matcher.setLate(rest.isLate());
         int record = firstRecord;
         while (rest.hasNext()) {
             if (rest.isAtRequest()) {
@@ -204,6 +230,12 @@ public final class MatchingMachine implements DerivedMachine {
     /** Returns whether the request is done. */
     private boolean process(int index, boolean expiredLeft) {
         Request request = group[index];
+        if (cascade.isUnderWay()) {
+            boolean hasHadEvents = cascade.followsRequest();
+            if (!cascade.run() || hasHadEvents) {
+                return !cascade.isUnderWay();
+            }
+        }
         if (matcher.isCutShort()) {
             matcher.resume(request);
         } else if (budget.isSpent()
@@ -215,7 +247,7 @@ public final class MatchingMachine implements DerivedMachine {
             matcher.process(request, prefetch.likelyTarget(index));
             budget.spend(WorkBudget.REQUEST);
         }
-        return !matcher.isCutShort();
+        return !matcher.isCutShort() && cascade.follow(request);
     }
 
     @Override
@@ -229,6 +261,9 @@ public final class MatchingMachine implements DerivedMachine {
         if (rules.takeQuotes()) {
             protection.save(out);
         }
+        if (rules.takeStops()) {
+            cascade.save(out);
+        }
     }
 
     @Override
@@ -241,6 +276,9 @@ public final class MatchingMachine implements DerivedMachine {
         }
         if (rules.takeQuotes()) {
             protection.load(in);
+        }
+        if (rules.takeStops()) {
+            cascade.load(in);
         }
     }
 
@@ -277,21 +315,21 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     public int openOrders() {
-        return books.size();
+        return books.size() + waiting.size();
     }
 
-    /** Null unless the order is resting. */
+    /** Null unless the order rests or waits. */
     public @Nullable OpenOrder order(long account, long clientOrderId) {
         int order = books.find(account, clientOrderId);
-        return order == RecordTable.NONE ? null : describe(order);
+        int stop = waiting.find(account, clientOrderId);
+        return order != RecordTable.NONE ? describe(order) : stop != RecordTable.NONE ? describeStop(stop) : null;
     }
 
     /** Null unless the account's ladder on the pair has such a level. */
     public @Nullable OpenOrder level(long account, int pair, Side side, long price) {
-        QuotedLevels levels = matcher.resting.levels;
-        for (int order = levels.first(levels.find(account, pair), side);
+        for (int order = quoted.first(quoted.find(account, pair), side);
                 order != RecordTable.NONE;
-                order = levels.next(order)) {
+                order = quoted.next(order)) {
             if (books.price(order) == price) {
                 return describe(order);
             }
@@ -307,6 +345,10 @@ public final class MatchingMachine implements DerivedMachine {
     /** In no particular order. */
     public void forEachOrder(Consumer<OpenOrder> action) {
         books.forEach(order -> action.accept(describe(order)));
+        IntStream.rangeClosed(1, waiting.places())
+                .filter(waiting::inUse)
+                .mapToObj(this::describeStop)
+                .forEach(action);
     }
 
     /** Told of a request that the shard has been given and has yet to finish. */
@@ -317,8 +359,12 @@ public final class MatchingMachine implements DerivedMachine {
     }
 
     public void forEachUnfinished(BacklogVisitor visitor) {
-        boolean[] begun = {matcher.isCutShort()};
-        deferred.forEachRequest(request -> {
+        Request stop = cascade.cutShort();
+        if (stop != null) {
+            visitor.visit(stop, true, matcher.lockedUnits());
+        }
+        boolean[] begun = {matcher.isCutShort() && stop == null};
+        deferred.forEachRequest(cascade.followsRequest() ? 1 : 0, request -> {
             // A quote is cut short only before it has changed anything.
             begun[0] &= request.isPriced();
             visitor.visit(request, begun[0], begun[0] ? matcher.lockedUnits() : request.locked);
@@ -329,7 +375,8 @@ public final class MatchingMachine implements DerivedMachine {
     @Override
     public BookUse orderPlaces() {
         return new BookUse(
-                new BookPlaces(books.places(), extras.places()), new BookPlaces(books.size(), extras.size()));
+                new BookPlaces(books.places() + waiting.places(), extras.places()),
+                new BookPlaces(openOrders(), extras.size()));
     }
 
     Books books() {
@@ -338,21 +385,29 @@ public final class MatchingMachine implements DerivedMachine {
 
     /** Returns whether the record is done. */
     private boolean takeOther() {
-        LaneRecord kind = slice.next();
-        Invariant.check(kind != LaneRecord.TRANSFER, "a shard gets no transfers");
-        if (kind == LaneRecord.PAIR) {
-            list(slice.pair());
-        } else if (kind == LaneRecord.PROMPT) {
-            if (budget.isSpent() || !auctions.take(slice.prompt())) {
-                return false;
+        switch (slice.next()) {
+            case TRANSFER -> throw Invariant.broken("a shard gets no transfers");
+            case PAIR -> {
+                list(slice.pair());
+                return !slice.pair().state().hasEnded() || relisting.end(slice.pair());
             }
-            results.answerPrompt();
-        } else if (kind == LaneRecord.VALUE_LIMIT) {
-            saltIfEmpty();
-            if (budget.isSpent() || !protection.take(slice.valueLimit())) {
-                return false;
+            case PROMPT -> {
+                if (budget.isSpent() || !auctions.take(slice.prompt())) {
+                    return false;
+                }
+                results.answerPrompt();
             }
-            results.answer(slice.valueLimit());
+            case VALUE_LIMIT -> {
+                saltIfEmpty();
+                if (budget.isSpent() || !protection.take(slice.valueLimit())) {
+                    return false;
+                }
+                results.answer(slice.valueLimit());
+            }
+            case STRANDED -> {
+                return stranded.end(slice.stranded());
+            }
+            default -> {}
         }
         return true;
     }
@@ -365,10 +420,14 @@ public final class MatchingMachine implements DerivedMachine {
 
     private void list(Pair pair) {
         saltIfEmpty();
-        if (pairs.has(pair.id())) {
+        boolean isNew = !pairs.has(pair.id());
+        if (!isNew) {
             breakers.onChanging(pairs.get(pair.id()), pair.protection().breaker());
         }
         pairs.list(pair);
+        if (isNew) {
+            relisting.begin(pair);
+        }
     }
 
     private int readGroup() {
@@ -384,15 +443,20 @@ public final class MatchingMachine implements DerivedMachine {
         return count;
     }
 
-    private OpenOrder describe(int order) {
+    private OpenOrder describeStop(int stop) {
+        return OpenOrder.waiting(waiting.read(stop, new Request()));
+    }
+
+    private OpenOrder describe(int slot) {
+        RestingOrder order = new RestingOrder(books, extras, quoted).read(slot);
         return new OpenOrder(
-                books.account(order),
-                matcher.resting.id(order),
-                books.pair(order),
-                books.side(order),
-                books.price(order),
-                books.total(order),
-                books.open(order),
-                matcher.resting.isLevel(order));
+                order.account,
+                order.id(),
+                order.pair,
+                order.side(),
+                order.price,
+                order.total,
+                order.open,
+                order.isLevel());
     }
 }

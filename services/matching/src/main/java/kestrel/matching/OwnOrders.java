@@ -7,8 +7,8 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * Some of the resting orders, by account and ladder, so that an account's best is found at once. Each account's are a leftist
- * heap, whose every change takes a logarithm at worst. An order is named by its slot in {@link Books}.
+ * Some of the resting orders, by account or firm and by ladder, so that its best is found at once. Each one's are a leftist
+ * heap, whose every change takes a logarithm at worst. An order is named by its slot in {@link Books}. {@link WaitingStops} has heaps of its own.
  */
 final class OwnOrders {
     private static final int RANK = 0;
@@ -60,9 +60,18 @@ final class OwnOrders {
         return (int) roots.get(roots.find(account, ladder), 0);
     }
 
+    long rank(int order) {
+        return nodes.get(order, RANK);
+    }
+
     /** An order that is not here comes after all that are. */
     boolean cameBefore(int order, int other) {
         return Long.compareUnsigned(nodes.get(order, ARRIVAL) - 1, nodes.get(other, ARRIVAL) - 1) < 0;
+    }
+
+    boolean isAhead(int order, int other) {
+        int byRank = Long.compare(nodes.get(order, RANK), nodes.get(other, RANK));
+        return byRank < 0 || (byRank == 0 && cameBefore(order, other));
     }
 
     private void setRoot(int root, int order) {
@@ -78,8 +87,7 @@ final class OwnOrders {
         if (one == NONE || other == NONE) {
             return one == NONE ? other : one;
         }
-        int byRank = Long.compare(nodes.get(one, RANK), nodes.get(other, RANK));
-        int top = byRank < 0 || (byRank == 0 && cameBefore(one, other)) ? one : other;
+        int top = isAhead(one, other) ? one : other;
         join(top, left(top), merge(right(top), top == one ? other : one));
         return top;
     }

@@ -82,7 +82,7 @@ final class Phases {
         rows.set(pair, PAUSE_END, pauseEndMicros);
     }
 
-    private void report(int pair, Kind kind, long price, long volume) {
+    void report(int pair, Kind kind, long price, long volume) {
         long endsAt = kind == Kind.BREAKER ? pauseEndMicros(pair) : 0;
         results.phase(new PhaseChange(pair, pairs.nextPairSeq(pair), kind, price, volume, endsAt));
     }

@@ -34,9 +34,24 @@ final class PriceLimits {
         }
     }
 
+    /** Zero before the pair's first trade. */
+    long lastPrice(int pair) {
+        return lastPrices.get(pair);
+    }
+
     void setReference(int pair, long price) {
         references.set(pair, REFERENCE, price);
         references.set(pair, AFTER_TRADE, pairs.lastTradeSeq(pair));
+    }
+
+    void forget(int pair) {
+        lastPrices.set(pair, 0);
+        setReference(pair, 0);
+    }
+
+    void handOver(Pair earlier, Pair next) {
+        lastPrices.set(next.id(), next.ticksOf(earlier, lastPrices.get(earlier.id())));
+        setReference(next.id(), next.ticksOf(earlier, reference(earlier.id())));
     }
 
     /** For auctions and the breaker: the last trade, or an operator's price if that is later. Zero if there is neither. */

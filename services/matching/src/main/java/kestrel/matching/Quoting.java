@@ -7,8 +7,10 @@ import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LadderChange.Cause;
 import kestrel.protocol.LevelList;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
@@ -26,8 +28,9 @@ final class Quoting {
 
     private final PairRegistry pairs;
     private final Books books;
+    private final PlaceNames publicIds;
     private final QuotedLevels levels;
-    private final RestingOrders resting;
+    private final RestingOrder resting;
     private final PriceLimits limits;
     private final Phases phases;
     private final Overlap overlap;
@@ -43,22 +46,32 @@ final class Quoting {
 
     private final int[] spareCount = new int[SIDES.length];
 
+    // What its new levels get. Those that it keeps keep their own.
+    private int traits;
+    private long rates;
+    private long firm;
+    /** How many of its levels stand so far. */
+    private int placed;
+
     Quoting(
             PairRegistry pairs,
             Books books,
-            RestingOrders resting,
+            PlaceNames publicIds,
+            QuotedLevels levels,
+            RestingOrder resting,
             PriceLimits limits,
             Phases phases,
             Overlap overlap,
             WorkBudget budget) {
         this.pairs = pairs;
         this.books = books;
-        this.resting = resting;
+        this.publicIds = publicIds;
+        this.resting = resting.another();
         this.limits = limits;
         this.phases = phases;
         this.overlap = overlap;
         this.budget = budget;
-        levels = resting.levels;
+        this.levels = levels;
     }
 
     boolean hasLevels(long account, int pair) {
@@ -79,6 +92,10 @@ final class Quoting {
 
     LadderChange place(Pair pair, Request quote, Ladder asked) {
         start(Cause.QUOTE, quote.account, pair);
+        traits = TRAITS | Traits.ofTerms(quote);
+        rates = quote.get(OrderField.FEE_RATES);
+        firm = quote.get(OrderField.FIRM);
+        placed = 0;
         int owner = levels.open(quote.account, pair.id());
         for (Side side : SIDES) {
             change.release(side, Quotes.locked(quote, side));
@@ -105,10 +122,11 @@ final class Quoting {
     }
 
     /** Ends one level, and leaves the others. */
-    LadderChange end(Pair pair, int order, Outcome outcome) {
-        start(Cause.REQUEST, books.account(order), pair).release(books.side(order), resting.lockOf(pair, order));
-        list(change.ended, order, outcome);
-        resting.discard(order);
+    LadderChange end(Cause cause, Pair pair, int order, Outcome outcome) {
+        RestingOrder level = resting.read(order);
+        start(cause, level.account, pair).release(level.side(), level.lock(pair));
+        list(change.ended, level, outcome);
+        level.discard();
         return listStanding();
     }
 
@@ -175,6 +193,7 @@ final class Quoting {
                 order = order == NONE ? add(quote, side, price, lots) : keep(order, lots);
                 levels.link(owner, side, last, order);
                 last = order;
+                placed++;
             } else if (order == NONE) {
                 change.ended.add(quote.clientOrderId, side, price, lots, 0, 0, obstacle);
             } else {
@@ -190,7 +209,7 @@ final class Quoting {
 
     private @Nullable Outcome obstacle(Pair pair, long account, Side side, long price) {
         if (phases.collects(pair.id())) {
-            return books.ownFront(account, pair.id(), side.opposite(), price) != NONE ? Outcome.SELF_TRADE : null;
+            return books.ownFront(account, firm, pair.id(), side.opposite(), price) != NONE ? Outcome.SELF_TRADE : null;
         } else if (books.front(pair.id(), side.opposite(), price) != NONE) {
             return Outcome.WOULD_CROSS;
         }
@@ -201,7 +220,7 @@ final class Quoting {
         int order;
         if (spareCount[side.ordinal()] > 0) {
             order = takeSpare(side);
-            books.enqueue(order, quote.pair, side, price, lots, lots, TRAITS);
+            books.enqueue(order, quote.pair, side, price, lots, lots, traits);
         } else {
             int seat = Integer.numberOfTrailingZeros(~seats[side.ordinal()]);
             seats[side.ordinal()] |= 1 << seat;
@@ -213,9 +232,11 @@ final class Quoting {
                     price,
                     lots,
                     lots,
-                    TRAITS);
+                    traits);
         }
+        books.setTerms(order, traits, rates, firm);
         levels.name(order, quote.clientOrderId);
+        publicIds.set(order, PublicIds.ofLevel(change.pairSeq, placed));
         if (phases.collects(quote.pair)) {
             overlap.onJoined(order);
         }
@@ -231,14 +252,15 @@ final class Quoting {
         if (lots < books.open(order)) {
             books.shrink(order, books.open(order) - lots);
         }
-        list(change.standing, order, null);
+        list(change.standing, resting.read(order), null);
         return order;
     }
 
     private void drop(int order, Outcome outcome) {
         budget.spend(WorkBudget.LEVEL);
-        list(change.ended, order, outcome);
-        resting.remove(order);
+        RestingOrder level = resting.read(order);
+        list(change.ended, level, outcome);
+        level.remove();
     }
 
     private LadderChange listStanding() {
@@ -246,16 +268,23 @@ final class Quoting {
         for (Side side : SIDES) {
             for (int order = levels.first(owner, side); order != NONE; order = levels.next(order)) {
                 budget.spend(WorkBudget.LEVEL);
-                list(change.standing, order, null);
+                list(change.standing, resting.read(order), null);
             }
         }
         return change;
     }
 
-    private void list(LevelList into, int order, @Nullable Outcome outcome) {
-        long total = books.total(order);
-        long filled = total - books.open(order);
-        long value = filled == 0 ? 0 : resting.describe(order).filledValue();
-        into.add(levels.quoteId(order), books.side(order), books.price(order), total, filled, value, outcome);
+    private void list(LevelList into, RestingOrder level, @Nullable Outcome outcome) {
+        long filled = level.total - level.open;
+        long value = filled == 0 ? 0 : level.describe().filledValue();
+        into.add(
+                level.id(),
+                level.side(),
+                level.price,
+                level.total,
+                filled,
+                value,
+                outcome,
+                outcome == null ? publicIds.of(level.slot) : 0);
     }
 }

@@ -9,55 +9,86 @@ import kestrel.state.Lookahead;
  * miss after another. This walks several levels' queues side by side, and those that will be used up from both ends.
  */
 final class SweepPrefetch {
-    /** A sweep fetches this many times what it has met, so one that ends early has wasted a bounded share. */
-    private static final int GROWTH = 16;
+    /** So many makers are met before the first fetch, since most orders meet no more. */
+    static final int UNFETCHED = 4;
 
+    /** A sweep fetches this many times what it has met, so one that ends early has wasted a bounded share. */
+    private static final int GROWTH = 32;
+
+    private static final int MOST_MAKERS = WorkBudget.TRADES_PER_ENTRY;
     private static final int LEVELS = 32;
 
     private final Books books;
     private final Levels levels;
     private final Lookahead makers;
+    /** Nothing depends on the buckets, so theirs can be larger groups. */
+    private final Lookahead removals;
 
     // By queue, the two orders that are fetched next. The back is NONE if the sweep will not get so far.
     private final int[] fronts = new int[LEVELS];
     private final int[] backs = new int[LEVELS];
 
+    /** What the sweep wants of the queue that it will not use up, beyond the orders fetched. */
+    private long wantedOfLast;
+
     SweepPrefetch(Books books) {
         this.books = books;
         levels = books.levels();
         makers = books.lookahead();
+        removals = books.lookahead();
     }
 
-    static boolean isDue(int met) {
-        return met == GROWTH || met == GROWTH * GROWTH;
-    }
-
-    /** For a taker that has taken some lots from the {@code met} makers before this one. */
-    void fetch(int maker, int met, long takenLots, long openLots) {
-        int queues = gather(books.level(maker), takenLots < openLots / GROWTH ? takenLots * GROWTH : openLots);
-        for (int left = met * GROWTH; left > 0 && queues > 0; queues = advance(queues)) {
+    /** For a taker that has met some makers before this one. Returns about how many more it can meet before it needs another fetch. */
+    int fetch(int maker, int met, long openLots, long limitRank) {
+        int most = Math.min(met, MOST_MAKERS / GROWTH) * GROWTH;
+        int queues = gather(books.level(maker), Math.min(openLots, guessLots(maker, most)), openLots, limitRank);
+        int count = 0;
+        for (; count < most && queues > 0; queues = advance(queues)) {
             for (int i = 0; i < queues; i++) {
-                makers.addSlot(fronts[i]);
+                add(fronts[i]);
                 if (backs[i] != NONE && backs[i] != fronts[i]) {
-                    makers.addSlot(backs[i]);
+                    add(backs[i]);
                 }
             }
-            left -= makers.slotCount();
+            count += makers.slotCount();
             makers.fetchRecords();
-            makers.fetchForRemoval(makers.slotCount());
             makers.clear();
+            if (removals.slotCount() >= Lookahead.GROUP) {
+                fetchBuckets();
+            }
         }
+        fetchBuckets();
+        return count;
     }
 
-    private int gather(int first, long lots) {
+    /** Of as many makers as may be fetched. Queues beyond those would take their turns from the nearer ones. */
+    private long guessLots(int maker, int count) {
+        return Math.min(books.open(maker), Integer.MAX_VALUE) * count;
+    }
+
+    private int gather(int first, long lots, long openLots, long limitRank) {
         int queues = 0;
-        long left = lots;
-        for (int level = first; level != NONE && left > 0 && queues < LEVELS; level = levels.after(level)) {
-            left -= levels.lots(level);
+        long gathered = 0;
+        for (int level = first;
+                level != NONE && gathered < lots && queues < LEVELS && levels.rank(level) <= limitRank;
+                level = levels.after(level)) {
+            wantedOfLast = openLots - gathered;
+            gathered += levels.lots(level);
             fronts[queues] = levels.first(level);
-            backs[queues++] = left >= 0 ? levels.last(level) : NONE;
+            backs[queues++] = gathered <= lots ? levels.last(level) : NONE;
         }
         return queues;
+    }
+
+    private void add(int order) {
+        makers.addSlot(order);
+        removals.addSlot(order);
+    }
+
+    private void fetchBuckets() {
+        removals.fetchRecords();
+        removals.fetchForRemoval(removals.slotCount());
+        removals.clear();
     }
 
     /** Returns how many queues go on. */
@@ -66,7 +97,8 @@ final class SweepPrefetch {
         for (int i = 0; i < queues; i++) {
             int next = books.next(fronts[i]);
             int back = backs[i];
-            if (next != NONE && next != back && fronts[i] != back) {
+            wantedOfLast -= back == NONE ? books.open(fronts[i]) : 0;
+            if (next != NONE && next != back && fronts[i] != back && (back != NONE || wantedOfLast > 0)) {
                 fronts[kept] = next;
                 backs[kept++] = back == NONE ? NONE : books.previous(back);
             }

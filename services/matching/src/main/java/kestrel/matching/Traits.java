@@ -1,5 +1,6 @@
 package kestrel.matching;
 
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
@@ -14,6 +15,11 @@ final class Traits {
     /** It is in {@link QuotedLevels}. */
     static final int LEVEL = 32;
 
+    // It is in OrderTerms.
+    static final int FEE_CLASS = 1 << 8;
+    static final int FIRM = 1 << 9;
+    static final int ANY_TERMS = FEE_CLASS | FIRM;
+
     private static final int SELF_TRADE_SHIFT = 3;
     private static final int SELF_TRADE_MASK = 3;
     private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
@@ -27,9 +33,15 @@ final class Traits {
         }
         RequestOptions options = order.options;
         return traits
+                | ofTerms(order)
                 | (options.isTracked() ? TRACKED : 0)
                 | (options.expiresAt() != 0 && !order.expiresByTimer ? EXPIRES : 0)
                 | options.selfTrade().ordinal() << SELF_TRADE_SHIFT;
+    }
+
+    static int ofTerms(Request request) {
+        return (request.get(OrderField.FEE_RATES) == 0 ? 0 : FEE_CLASS)
+                | (request.get(OrderField.FIRM) == 0 ? 0 : FIRM);
     }
 
     static boolean has(int traits, int anyOf) {

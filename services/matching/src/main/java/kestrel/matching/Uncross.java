@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Uncross {
     private final PairRegistry pairs;
     private final Books books;
-    private final RestingOrders resting;
+    private final RestingOrder earlierOrder;
+    private final RestingOrder laterOrder;
     private final MakerProtection protection;
     private final WorkBudget budget;
     private final ResultWriter results;
@@ -31,14 +32,15 @@ final class Uncross {
     Uncross(
             PairRegistry pairs,
             Books books,
-            RestingOrders resting,
+            RestingOrder resting,
             MakerProtection protection,
             WorkBudget budget,
             ResultWriter results,
             TradeExtract forSettlement) {
         this.pairs = pairs;
         this.books = books;
-        this.resting = resting;
+        earlierOrder = resting.another();
+        laterOrder = resting.another();
         this.protection = protection;
         this.budget = budget;
         this.results = results;
@@ -61,46 +63,42 @@ final class Uncross {
             }
             budget.spend(WorkBudget.UNCROSS_TRADE);
             boolean bidIsEarlier = books.cameBefore(bid, ask);
-            fill(pair, bidIsEarlier ? bid : ask, bidIsEarlier ? ask : bid);
+            fill(pair, earlierOrder.read(bidIsEarlier ? bid : ask), laterOrder.read(bidIsEarlier ? ask : bid));
         }
     }
 
-    private void fill(Pair pair, int maker, int taker) {
-        Invariant.check(books.account(maker) != books.account(taker), "no account's orders cross each other");
-        Side side = books.side(taker);
-        long lots = Math.min(books.open(maker), books.open(taker));
+    private void fill(Pair pair, RestingOrder maker, RestingOrder taker) {
+        Invariant.check(!maker.isOf(taker.account, taker.firm()), "no account's or firm's orders cross each other");
+        Side side = taker.side();
+        long lots = Math.min(maker.open, taker.open);
         later.limit(
-                books.account(taker),
-                resting.id(taker),
+                taker.account,
+                taker.id(),
                 pair.id(),
                 side,
-                Traits.has(books.traits(taker), Traits.POST_ONLY) ? TimeInForce.POST_ONLY : TimeInForce.GTC,
-                books.price(taker),
-                books.total(taker));
-        resting.setMaker(trade, maker);
-        trade.takerIsLevel = resting.isLevel(taker);
+                taker.has(Traits.POST_ONLY) ? TimeInForce.POST_ONLY : TimeInForce.GTC,
+                taker.price,
+                taker.total);
+        maker.make(trade);
+        trade.takerIsLevel = taker.isLevel();
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
         trade.quantity = lots;
-        trade.makerLimit = books.price(maker);
-        trade.makerFee = Pair.fee(pair.paid(side, trade.price, lots), pair.makerFeeBps());
-        trade.takerFee = Pair.fee(pair.received(side, trade.price, lots), pair.makerFeeBps());
+        trade.makerLimit = maker.price;
+        trade.takerRates = taker.rates();
+        trade.charge(pair, pair.paid(side, trade.price, lots), pair.received(side, trade.price, lots));
         trade.makerReleased = saved(pair, maker);
         trade.takerReleased = saved(pair, taker);
-        trade.totals.set(
-                resting.filledAfter(maker, lots),
-                resting.count(trade, maker),
-                resting.filledAfter(taker, lots),
-                resting.count(trade, taker));
-        OrderState takerState = resting.describeAfter(taker, lots);
-        OrderState makerState = resting.describeAfter(maker, lots);
+        trade.totals.set(maker.filledAfter(lots), maker.count(trade), taker.filledAfter(lots), taker.count(trade));
+        OrderState takerState = taker.describeAfter(lots);
+        OrderState makerState = maker.describeAfter(lots);
         writeStates(takerState, makerState);
         results.cross(later, pairs.lastPairSeq(pair.id()), trade);
         forSettlement.add(later, pairs.lastPairSeq(pair.id()), trade);
-        if (resting.fill(maker, lots)) {
+        if (maker.fill(lots)) {
             writeStates(null, makerState);
             results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
         }
-        if (resting.fill(taker, lots)) {
+        if (taker.fill(lots)) {
             writeStates(takerState, null);
             results.done(Subject.REQUEST, side, Outcome.FILLED, 0);
         }
@@ -114,9 +112,9 @@ final class Uncross {
     }
 
     /** Nothing for a seller. */
-    private long saved(Pair pair, int order) {
-        Side side = books.side(order);
-        return pair.paid(side, books.price(order), trade.quantity) - pair.paid(side, trade.price, trade.quantity);
+    private long saved(Pair pair, RestingOrder order) {
+        Side side = order.side();
+        return pair.paid(side, order.price, trade.quantity) - pair.paid(side, trade.price, trade.quantity);
     }
 
     private void writeStates(@Nullable OrderState taker, @Nullable OrderState maker) {

@@ -21,6 +21,8 @@ public final class WorkBudget {
     static final int LEVEL = 1;
     /** Its pieces follow each other for seconds, so they are small: other shards' requests wait behind each in funds. */
     static final int UNCROSS_TRADE = 128;
+    /** Each that enters. A cascade has small pieces for the same reason. */
+    static final int STOP = 128;
 
     private static final int CHARGED_VISITS = 256;
 
@@ -39,6 +41,10 @@ public final class WorkBudget {
 
     void spend(int cost) {
         spent += cost;
+    }
+
+    long spent() {
+        return spent;
     }
 
     boolean isSpent() {

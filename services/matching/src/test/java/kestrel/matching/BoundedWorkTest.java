@@ -48,6 +48,7 @@ class BoundedWorkTest {
     private boolean restartsBetweenEntries;
     private long microsBetweenEntries;
     private final List<Boolean> marks = new ArrayList<>();
+    private final List<String> limitsMet = new ArrayList<>();
 
     // Of the last slice, and the entries that it took.
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -64,7 +65,21 @@ class BoundedWorkTest {
 
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.FILLED);
         assertThat(trades).isEqualTo(WorkBudget.MAX_TRADES + 2);
+        assertThat(limitsMet).containsExactly("TRADES");
         assertThat(mostEventsInEntry).isLessThan(12_000);
+    }
+
+    @Test
+    void aSweepThatGoesOnFromASnapshotStillTriggersStopsByItsFirstPrice() {
+        start();
+        send(order(MAKER, BUY, TimeInForce.GTC, 5, 1).withStop(11));
+        rest(10_000, i -> bid(i == 0 ? 11 : 10));
+        restartsBetweenEntries = true;
+
+        send(sell(TimeInForce.IOC, 10_000));
+        send(sell(TimeInForce.IOC, 1));
+
+        assertThat(outcomes).containsExactly(Outcome.FILLED);
     }
 
     @Test
@@ -76,6 +91,7 @@ class BoundedWorkTest {
 
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.FILLED);
         assertThat(trades).isEqualTo(WorkBudget.MAX_TRADES);
+        assertThat(limitsMet).containsExactly("TRADES");
     }
 
     @Test
@@ -92,6 +108,7 @@ class BoundedWorkTest {
                 sell(TimeInForce.IOC, 1).with(CANCEL_MAKER),
                 sell(TimeInForce.FOK, 1).with(CANCEL_MAKER));
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.FILLED);
+        assertThat(limitsMet).containsExactly("OWN_ORDERS", "OWN_ORDERS");
     }
 
     @Test
@@ -149,6 +166,7 @@ class BoundedWorkTest {
         send(sell(tif, 10_000), sell(TimeInForce.IOC, 1));
 
         assertThat(outcomes).containsExactly(Outcome.WORK_LIMIT, Outcome.EXPIRED);
+        assertThat(limitsMet).containsExactly("MAKER_EXPIRY");
         assertThat(trades).isEqualTo(5000);
         assertThat(shard.openOrders()).isZero();
     }
@@ -329,6 +347,9 @@ class BoundedWorkTest {
             expired += kind == LaneRecord.REQUEST && results.request.isMadeByShard() ? 1 : 0;
             if (kind == LaneRecord.DONE && results.subject == Subject.REQUEST) {
                 outcomes.add(results.outcome);
+                if (results.outcome == Outcome.WORK_LIMIT) {
+                    limitsMet.add(String.valueOf(results.detail));
+                }
             }
         }
         mostEventsInEntry = Math.max(mostEventsInEntry, events);

@@ -139,10 +139,14 @@ final class Desk {
                 case REQUEST -> {
                     if (in.request.action == Action.REMOVE) {
                         events.add(Words.of(in.request.removal) + " takes " + in.pairSeq);
+                    } else if (in.request.isTriggered()) {
+                        events.add("#" + in.request.clientOrderId + " enters as " + in.pairSeq);
                     }
                 }
                 case TRADE -> events.add(describe(in.trade));
-                case RESTING -> events.add("#" + in.clientOrderId + " rests " + in.quantity + frees(in.released));
+                case RESTING ->
+                    events.add("#" + in.clientOrderId + (in.waits() ? " waits " : " rests ") + in.quantity
+                            + frees(in.released));
                 case DONE ->
                     events.add("#" + in.clientOrderId + " " + Words.of(in.outcome)
                             + (in.detail == null ? "" : " by " + Words.of(in.detail)) + frees(in.released));

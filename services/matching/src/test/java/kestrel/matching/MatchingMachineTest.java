@@ -94,15 +94,19 @@ class MatchingMachineTest {
                     image.restore(memory, machine);
                 }
             }
-            Records whole = new Records();
-            whole.add(step.results);
-            assertThat(pieces.lines).isEqualTo(whole.lines);
+            assertThat(pieces.lines).isEqualTo(Records.of(step.results));
         }
     }
 
     /** The records of some entries, without what only says where each entry ends. */
     private static final class Records {
         final List<String> lines = new ArrayList<>();
+
+        static List<String> of(Encoder entry) {
+            Records whole = new Records();
+            whole.add(entry);
+            return whole.lines;
+        }
 
         /** Returns whether the entry leaves work. */
         boolean add(Encoder entry) {
@@ -146,6 +150,8 @@ class MatchingMachineTest {
         // A shard passes on all the causes of a failed quote alike, so the first stands for them.
         Set<Outcome> expected = EnumSet.range(Outcome.FILLED, Outcome.BAD_PRICE);
         expected.remove(Outcome.WORK_LIMIT);
+        expected.add(Outcome.STALE);
+        expected.addAll(Set.of(Outcome.PAIR_DELISTED, Outcome.PAIR_RELISTED));
         assertThat(seen).containsExactlyElementsOf(expected);
     }
 
@@ -157,7 +163,10 @@ class MatchingMachineTest {
     }
 
     private static void check(MatchingMachine machine, Step step) {
-        assertThat(apply(machine, step.stamp, step.slice).toArray()).isEqualTo(step.results.toArray());
+        Encoder written = apply(machine, step.stamp, step.slice);
+        // As records first, which says where they differ.
+        assertThat(Records.of(written)).isEqualTo(Records.of(step.results));
+        assertThat(written.toArray()).isEqualTo(step.results.toArray());
     }
 
     private static Encoder apply(MatchingMachine machine, long stamp, Encoder slice) {
@@ -181,7 +190,7 @@ class MatchingMachineTest {
             if (steps.isEmpty()) {
                 writer.beginRules(Rulebook.LATEST);
             }
-            for (Pair pair : steps.isEmpty() ? flow.pairs() : List.of(flow.changedPair())) {
+            for (Pair pair : steps.isEmpty() ? flow.pairs() : flow.changedPairs()) {
                 writer.pair(pair);
                 reference.list(pair);
             }

@@ -3,7 +3,10 @@ package kestrel.matching;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import kestrel.protocol.Action;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.FeeRates;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
@@ -22,6 +25,7 @@ import kestrel.protocol.ValueLimit;
 /** Accepted requests of every kind. Few accounts and narrow prices make the rules' corners common. */
 final class RandomFlow {
     private static final int[] FEES = {0, 1, 25, 9_999, 10_000, 20_000};
+    private static final int[] RATES = {0, 1, 155, 30_000, FeeRates.WHOLE};
     private static final int[] BANDS = {0, 1, 150, 1_000, 10_000, Integer.MAX_VALUE};
 
     private static final int[] COLLARS = {0, 0, 0, 1, 200, 5_000, Protection.MAX_COLLAR_BPS};
@@ -33,7 +37,11 @@ final class RandomFlow {
     private final int accounts;
     private final int priceRange;
     private final long lowestPrice;
+    private final int stopsOneIn;
     private final List<Pair> pairs = new ArrayList<>();
+    /** Requests for them still come, as from a partition that has yet to hear. */
+    private final List<Pair> ended = new ArrayList<>();
+
     private final List<Request> placed = new ArrayList<>();
     private long lastId;
 
@@ -42,6 +50,7 @@ final class RandomFlow {
         this.accounts = accounts;
         this.priceRange = priceRange;
         lowestPrice = new long[] {1, 100, 1_000_000}[random.nextInt(3)];
+        stopsOneIn = pick(new int[] {3, 8, 30});
         for (int left = 1 + random.nextInt(3); left > 0; left--) {
             pairs.add(terms(left * 40, 1 + random.nextInt(1000), 1 + random.nextInt(50)));
         }
@@ -51,14 +60,34 @@ final class RandomFlow {
         return pairs;
     }
 
-    /** One of the pairs, with new fees, band and protection, and mostly open. */
-    Pair changedPair() {
+    /** The terms that one action of an operator gives. */
+    List<Pair> changedPairs() {
         Pair old = pick(pairs);
+        if (random.nextInt(40) > 0) {
+            return List.of(changed(old));
+        }
+        pairs.remove(old);
+        ended.add(old);
+        if (!pairs.isEmpty() && random.nextInt(4) == 0) {
+            return List.of(old.withState(PairState.DELISTED));
+        }
+        pairs.add(terms(0, 1 + old.lotUnits() * random.nextInt(1, 4) / 2, old.tickLotUnits())
+                .succeeding(old, old.id() + 1));
+        return List.of(old.withState(PairState.RELISTED), pairs.getLast());
+    }
+
+    private Pair anyPair() {
+        return pick(ended.isEmpty() || random.nextInt(30) > 0 ? pairs : ended);
+    }
+
+    /** With new fees, band and protection, and mostly open. */
+    private Pair changed(Pair old) {
         return terms(old.id(), old.lotUnits(), old.tickLotUnits())
+                .succeeding(old, old.id())
                 .withState(
                         random.nextInt(3) > 0
                                 ? PairState.OPEN
-                                : pick(List.of(PairState.AUCTION, pick(PairState.KNOWN))));
+                                : pick(List.of(PairState.AUCTION, pick(PairState.SETTABLE))));
     }
 
     Prompt prompt() {
@@ -79,24 +108,38 @@ final class RandomFlow {
         int dice = random.nextInt(13);
         Request request = dice >= 10 ? quoteOrProtect() : placed.isEmpty() || dice < 6 ? order() : amendment(dice < 8);
         request.number = lastId;
+        if ((request.action == Action.NEW || request.placesLevels()) && random.nextBoolean()) {
+            request.with(OrderField.FIRM, random.nextInt(3));
+            request.with(
+                    OrderField.FEE_RATES,
+                    random.nextBoolean()
+                            ? FeeRates.OF_PAIR
+                            : FeeRates.of(pick(RATES) * (random.nextBoolean() ? 1 : -1), pick(RATES)));
+        }
         return request;
     }
 
     private Request order() {
-        Pair pair = pick(pairs);
+        Pair pair = anyPair();
         Side side = pick(List.of(Side.values()));
         long account = 1L + random.nextInt(accounts);
         Request order = new Request();
-        if (random.nextInt(10) == 0) {
+        boolean isStop = random.nextInt(stopsOneIn) == 0;
+        if (random.nextInt(isStop ? 3 : 10) == 0) {
             order.market(account, ++lastId, pair.id(), side, quantity() * 3, 0);
             order.locked = side == Side.SELL
                     ? pair.baseUnits(order.quantity)
                     : random.nextLong(pair.cost(lowestPrice + priceRange, order.quantity * 2));
         } else {
             TimeInForce tif = random.nextBoolean() ? TimeInForce.GTC : pick(List.of(TimeInForce.values()));
-            order.limit(account, ++lastId, pair.id(), side, tif, price(side), quantity());
+            order.limit(account, ++lastId, pair.id(), side, tif, price(isStop ? side.opposite() : side), quantity());
             order.locked = pair.paid(side, order.price, order.quantity);
-            placed.add(order);
+        }
+        if (isStop && order.market && side == Side.BUY) {
+            order.maxSpend = ++order.locked;
+        }
+        if (isStop || !order.market) {
+            placed.add(isStop ? order.withStop(price(side.opposite())) : order);
         }
         return random.nextInt(4) == 0
                 ? order.with(RequestOptions.NONE.withSelfTrade(pick(List.of(SelfTrade.values()))))
@@ -104,7 +147,7 @@ final class RandomFlow {
     }
 
     private Request quoteOrProtect() {
-        Pair pair = pick(pairs);
+        Pair pair = anyPair();
         long account = 1L + random.nextInt(accounts);
         int dice = random.nextInt(20);
         if (dice < 5) {
@@ -144,8 +187,15 @@ final class RandomFlow {
         }
         long price = random.nextBoolean() ? target.price : price(target.side);
         Request replace = new Request().replace(account, ++lastId, pair, target.clientOrderId, price, quantity());
+        if (price == 0 || random.nextInt(target.isStop() ? 2 : 30) == 0) {
+            replace.withStop(
+                    target.isStop() && random.nextBoolean() ? target.stopPrice() : price(target.side.opposite()));
+        }
         replace.side = target.side;
-        Pair terms = pairs.stream().filter(p -> p.id() == pair).findAny().orElseThrow();
+        Pair terms = Stream.concat(pairs.stream(), ended.stream())
+                .filter(p -> p.id() == pair)
+                .findAny()
+                .orElseThrow();
         long whole = terms.paid(target.side, price, replace.quantity);
         replace.locked = switch (random.nextInt(4)) {
             case 0 -> 0;

@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.protocol.Action;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Detail;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.FeeRates;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LadderChange.Cause;
@@ -28,6 +30,7 @@ import kestrel.protocol.PhaseChange;
 import kestrel.protocol.PhaseChange.Kind;
 import kestrel.protocol.Prompt;
 import kestrel.protocol.Quotes;
+import kestrel.protocol.Removal;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultWriter;
 import kestrel.protocol.SelfTrade;
@@ -43,6 +46,10 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceShard {
     private static final BigInteger BPS = BigInteger.valueOf(10_000);
 
+    private static final Comparator<Request> IN_TURN = Comparator.<Request, Boolean>comparing(
+                    stop -> stop.side == Side.SELL)
+            .thenComparingLong(stop -> stop.side == Side.BUY ? stop.stopPrice() : -stop.stopPrice());
+
     private static final class Order {
         final long account;
         final long id;
@@ -51,12 +58,16 @@ final class ReferenceShard {
         final TimeInForce tif;
         final boolean market;
         final SelfTrade selfTrade;
+        final long rates;
+        final long firm;
         long price;
         long total;
         long filled;
         long value;
         long locked;
         boolean level;
+        /** Zero while it has no place. */
+        long publicId;
 
         Order(Request request) {
             account = request.account;
@@ -66,15 +77,27 @@ final class ReferenceShard {
             tif = request.tif;
             market = request.market;
             selfTrade = request.options.selfTrade();
+            rates = request.get(OrderField.FEE_RATES);
+            firm = request.get(OrderField.FIRM);
             price = request.price;
             total = request.quantity;
             locked = request.locked;
+        }
+
+        boolean isOwn(Order other) {
+            return other.account == account || (firm != 0 && other.firm == firm);
         }
 
         long open() {
             return total - filled;
         }
     }
+
+    /** Oldest first. Each has its present terms and lock. */
+    private final List<Request> waitingStops = new ArrayList<>();
+
+    /** Those that trades have triggered, in the order in which they will enter. */
+    private final List<Request> queuedStops = new ArrayList<>();
 
     private final Map<Integer, Pair> pairs = new HashMap<>();
     private final Map<Integer, Long> pairSeqs = new HashMap<>();
@@ -134,8 +157,74 @@ final class ReferenceShard {
     }
 
     void list(Pair pair) {
-        pairs.put(pair.id(), pair);
+        Pair before = pairs.put(pair.id(), pair);
+        if (before != null && !before.state().hasEnded() && pair.state().hasEnded()) {
+            endListing(pair);
+        } else if (before == null && pair.hasPredecessor()) {
+            beginListing(pair);
+        }
         window.removeIf(print -> !breaker(print.pair).isOn());
+    }
+
+    private void endListing(Pair pair) {
+        Removal why = pair.state() == PairState.RELISTED ? Removal.PAIR_RELISTED : Removal.PAIR_DELISTED;
+        for (Order order : Stream.of(Side.values())
+                .flatMap(side -> side(pair.id(), side).stream())
+                .toList()) {
+            if (!resting.contains(order)) {
+                continue;
+            }
+            long id = order.level ? Quotes.ladderId(pair.id()) : order.id;
+            out.request(new Request().remove(order.account, pair.id(), id, why), nextPairSeq(pair.id()));
+            if (order.level) {
+                write(pulled(change(Cause.REQUEST, order.account, pair.id())));
+            } else {
+                cancel(order);
+            }
+        }
+        for (Request stop : Stream.concat(waitingStops.stream().sorted(IN_TURN), queuedStops.stream())
+                .filter(stop -> stop.pair == pair.id())
+                .toList()) {
+            out.request(new Request().remove(stop.account, pair.id(), stop.clientOrderId, why), nextPairSeq(pair.id()));
+            cancelStop(stop);
+        }
+        phases.remove(pair.id());
+        if (why == Removal.PAIR_DELISTED) {
+            report(pair.id(), Kind.DELISTED, 0, 0, 0);
+        }
+    }
+
+    private void beginListing(Pair pair) {
+        Pair old = pairs.values().stream()
+                .filter(other -> other.origin() == pair.origin() && other.id() < pair.id())
+                .max(Comparator.comparingInt(Pair::id))
+                .orElseThrow();
+        for (Map<Integer, Long> prices : List.of(lastPrices, references)) {
+            long value = prices.getOrDefault(old.id(), 0L) * old.tickLotUnits() * pair.lotUnits();
+            long tick = pair.tickLotUnits() * old.lotUnits();
+            long nearest = Math.ceilDiv(2 * value - tick, 2 * tick);
+            if (nearest > 0) {
+                prices.put(pair.id(), nearest);
+            }
+        }
+        report(pair.id(), Kind.RELISTED, references.getOrDefault(pair.id(), 0L), 0, 0);
+    }
+
+    /** Null while the listing lasts. */
+    private @Nullable Outcome endOf(int pair) {
+        return switch (terms(pair).state()) {
+            case RELISTED -> Outcome.PAIR_RELISTED;
+            case DELISTED -> Outcome.PAIR_DELISTED;
+            default -> null;
+        };
+    }
+
+    private long nextPairSeq(int pair) {
+        return pairSeqs.merge(terms(pair).origin(), 1L, Long::sum);
+    }
+
+    private long lastPairSeq(int pair) {
+        return pairSeqs.getOrDefault(terms(pair).origin(), 0L);
     }
 
     void prompt(Prompt prompt) {
@@ -148,7 +237,18 @@ final class ReferenceShard {
     }
 
     List<OpenOrder> openOrders() {
-        return describe(resting);
+        Stream<OpenOrder> stops = stops().map(s -> new OpenOrder(
+                s.account,
+                s.clientOrderId,
+                s.pair,
+                s.side,
+                s.price,
+                s.quantity,
+                s.quantity,
+                false,
+                s.stopPrice(),
+                s.maxSpend));
+        return Stream.concat(describe(resting).stream(), stops).toList();
     }
 
     private static List<OpenOrder> describe(List<Order> orders) {
@@ -159,6 +259,18 @@ final class ReferenceShard {
 
     void process(Request request) {
         followState(request.pair, false);
+        long pairSeq = lastPairSeq(request.pair) + 1;
+        int queued = queuedStops.size();
+        run(request);
+        if (queuedStops.size() > queued) {
+            CascadeMark mark = new CascadeMark(request.account, request.pair, pairSeq, 0);
+            out.cascade(mark);
+            enterStops(request.pair);
+            out.cascade(mark.endingAt(lastPairSeq(request.pair)));
+        }
+    }
+
+    private void run(Request request) {
         tripped = false;
         answer(request);
         if (tripped) {
@@ -168,7 +280,23 @@ final class ReferenceShard {
     }
 
     private void answer(Request request) {
-        out.request(request, pairSeqs.merge(request.pair, 1L, Long::sum));
+        out.request(request, nextPairSeq(request.pair));
+        Outcome ended = endOf(request.pair);
+        if (request.action == Action.NEW && ended != null) {
+            if (request.isStop()) {
+                describeStop(request);
+            }
+            out.done(Subject.REQUEST, request.side, ended, request.locked);
+            return;
+        }
+        if (request.action == Action.NEW && request.isStop() && !request.isTriggered()) {
+            placeStop(request);
+            return;
+        }
+        if (request.action == Action.NEW && isShutOut(request)) {
+            end(new Order(request), Subject.REQUEST, Outcome.STALE);
+            return;
+        }
         if (request.action == Action.NEW) {
             arrive(new Order(request), Subject.REQUEST);
             return;
@@ -185,8 +313,131 @@ final class ReferenceShard {
                 .filter(o -> o.account == request.account && o.id == request.target && o.pair == request.pair)
                 .findAny()
                 .map(order -> request.action == Action.CANCEL ? cancel(order) : replace(order, request))
+                .or(() -> stops().filter(s -> s.account == request.account
+                                && s.clientOrderId == request.target
+                                && s.pair == request.pair)
+                        .findAny()
+                        .map(stop -> amendStop(stop, request)))
                 .orElse(Outcome.TOO_LATE);
         out.done(Subject.REQUEST, request.side, outcome, outcome == Outcome.APPLIED ? 0 : request.locked);
+    }
+
+    private boolean isShutOut(Request request) {
+        return switch (terms(request.pair).state()) {
+            case HALTED, CANCEL_ONLY -> true;
+            case POST_ONLY ->
+                request.action == Action.REPLACE
+                        || (request.action == Action.NEW && request.tif != TimeInForce.POST_ONLY);
+            default -> false;
+        };
+    }
+
+    private void placeStop(Request request) {
+        if (isShutOut(request) || isReached(request.pair, request.side, request.stopPrice())) {
+            describeStop(request);
+            out.done(
+                    Subject.REQUEST,
+                    request.side,
+                    isShutOut(request) ? Outcome.STALE : Outcome.WOULD_TRIGGER,
+                    request.locked);
+        } else {
+            Request stop = new Request().copyFrom(request);
+            waitingStops.add(stop);
+            reportWaiting(stop);
+        }
+    }
+
+    private Outcome amendStop(Request stop, Request request) {
+        Outcome outcome = request.action == Action.CANCEL ? cancelStop(stop) : replaceStop(stop, request);
+        describeStop(stop);
+        return outcome;
+    }
+
+    private Outcome cancelStop(Request stop) {
+        forgetStop(stop);
+        describeStop(stop);
+        out.done(Subject.TARGET, stop.side, Outcome.CANCELLED, stop.locked);
+        return Outcome.APPLIED;
+    }
+
+    private Outcome replaceStop(Request stop, Request request) {
+        if (stop.market != (request.price == 0)) {
+            return Outcome.WRONG_TYPE;
+        }
+        long stopPrice = request.isStop() ? request.stopPrice() : stop.stopPrice();
+        if (request.price != stop.price || stopPrice != stop.stopPrice() || request.quantity > stop.quantity) {
+            if (isShutOut(request)) {
+                return Outcome.STALE;
+            }
+            if (need(stop, request.price, request.quantity) > stop.locked + request.locked) {
+                return Outcome.SHORT_LOCK;
+            }
+            if (isReached(stop.pair, stop.side, stopPrice)) {
+                return Outcome.WOULD_TRIGGER;
+            }
+            forgetStop(stop);
+            waitingStops.add(stop);
+        }
+        stop.price = request.price;
+        stop.quantity = request.quantity;
+        stop.locked += request.locked;
+        reportWaiting(stop.withStop(stopPrice));
+        return Outcome.APPLIED;
+    }
+
+    private void reportWaiting(Request stop) {
+        long needed = need(stop, stop.price, stop.quantity);
+        describeStop(stop);
+        out.resting(stop.quantity, stop.locked - needed);
+        stop.locked = needed;
+    }
+
+    private void describeStop(Request stop) {
+        out.orderState(new OrderState("", stop.price, stop.quantity, 0, 0, stop.stopPrice()));
+    }
+
+    private long need(Request stop, long price, long quantity) {
+        return stop.market && stop.side == Side.BUY
+                ? stop.maxSpend
+                : terms(stop.pair).paid(stop.side, price, quantity);
+    }
+
+    private boolean isReached(int pair, Side side, long stopPrice) {
+        Long last = lastPrices.get(pair);
+        return last != null && (side == Side.BUY ? last >= stopPrice : last <= stopPrice);
+    }
+
+    /** After each trade. */
+    private void queueStops(int pair) {
+        List<Request> reached = waitingStops.stream()
+                .filter(stop -> stop.pair == pair && isReached(pair, stop.side, stop.stopPrice()))
+                .sorted(IN_TURN)
+                .toList();
+        waitingStops.removeAll(reached);
+        queuedStops.addAll(reached);
+    }
+
+    private void enterStops(int pair) {
+        for (Request stop = nextStop(pair); stop != null; stop = nextStop(pair)) {
+            forgetStop(stop);
+            run(stop.trigger());
+        }
+    }
+
+    private @Nullable Request nextStop(int pair) {
+        return queuedStops.stream()
+                .filter(stop -> stop.pair == pair && !collects(pair))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Stream<Request> stops() {
+        return Stream.concat(waitingStops.stream(), queuedStops.stream());
+    }
+
+    private void forgetStop(Request stop) {
+        waitingStops.remove(stop);
+        queuedStops.remove(stop);
     }
 
     private Outcome cancel(Order order) {
@@ -195,7 +446,14 @@ final class ReferenceShard {
     }
 
     private Outcome replace(Order order, Request request) {
+        if (request.isStop()) {
+            return Outcome.WRONG_TYPE;
+        }
         long open = request.quantity - order.filled;
+        boolean keepsPlace = request.price == order.price && request.quantity <= order.total;
+        if (open > 0 && !keepsPlace && isShutOut(request)) {
+            return Outcome.STALE;
+        }
         if (open > 0 && terms(order).paid(order.side, request.price, open) > order.locked + request.locked) {
             return Outcome.SHORT_LOCK;
         }
@@ -205,7 +463,6 @@ final class ReferenceShard {
                 && !makers(order, request.price).isEmpty()) {
             return Outcome.WOULD_CROSS;
         }
-        boolean keepsPlace = request.price == order.price && request.quantity <= order.total;
         order.locked += request.locked;
         if (open <= 0) {
             end(order, Subject.TARGET, Outcome.CANCELLED);
@@ -217,6 +474,7 @@ final class ReferenceShard {
             reportResting(order);
         } else {
             resting.remove(order);
+            order.publicId = 0;
             arrive(order, Subject.TARGET);
         }
         return Outcome.APPLIED;
@@ -232,10 +490,10 @@ final class ReferenceShard {
         long reachable = 0;
         List<Long> prices = pricesInWindow(order.pair);
         for (Order maker : makers) {
-            if (maker.account == order.account && order.selfTrade == SelfTrade.CANCEL_MAKER) {
+            if (order.isOwn(maker) && order.selfTrade == SelfTrade.CANCEL_MAKER) {
                 continue;
             }
-            if (maker.account == order.account
+            if (order.isOwn(maker)
                     || isOutsideCollar(order, maker.price, last)
                     || trips(order.pair, maker.price, prices)) {
                 break;
@@ -267,7 +525,7 @@ final class ReferenceShard {
             }
             if (lots == 0) {
                 break;
-            } else if (maker.account == order.account) {
+            } else if (order.isOwn(maker)) {
                 if (!meetOwn(order, subject, maker)) {
                     return;
                 }
@@ -301,13 +559,18 @@ final class ReferenceShard {
     /** Returns whether the order goes on. */
     private boolean meetOwn(Order order, Subject subject, Order own) {
         if (order.selfTrade != SelfTrade.CANCEL_TAKER && own.level) {
-            LadderChange change = change(Cause.REQUEST, own.account, own.pair);
+            LadderChange change =
+                    change(own.account == order.account ? Cause.REQUEST : Cause.FIRM, own.account, own.pair);
             endLevel(change, own, Outcome.SELF_TRADE);
             write(change);
         } else if (order.selfTrade != SelfTrade.CANCEL_TAKER) {
             resting.remove(own);
             describeIfTraded(own);
-            out.ownMakerDone(own.id, own.side, own.locked);
+            if (own.account == order.account) {
+                out.ownMakerDone(own.id, own.side, own.locked);
+            } else {
+                out.firmMakerDone(own.account, own.id, own.side, own.locked);
+            }
         }
         if (order.selfTrade != SelfTrade.CANCEL_MAKER) {
             end(order, subject, Outcome.SELF_TRADE);
@@ -321,7 +584,7 @@ final class ReferenceShard {
             return;
         }
         for (Order other : makers(order, order.price)) {
-            if (other.account == order.account && !meetOwn(order, subject, other)) {
+            if (order.isOwn(other) && !meetOwn(order, subject, other)) {
                 return;
             }
         }
@@ -370,10 +633,11 @@ final class ReferenceShard {
             left -= lots;
         }
         reportPulls();
+        enterStops(pair);
     }
 
     private void report(int pair, Kind kind, long price, long volume, long endsAt) {
-        out.phase(new PhaseChange(pair, pairSeqs.merge(pair, 1L, Long::sum), kind, price, volume, endsAt));
+        out.phase(new PhaseChange(pair, nextPairSeq(pair), kind, price, volume, endsAt));
     }
 
     private boolean collects(int pair) {
@@ -404,7 +668,7 @@ final class ReferenceShard {
         long quote = lots * price * pair.tickLotUnits();
         boolean buys = taker.side == Side.BUY;
         Trade trade = new Trade();
-        trade.tradeSeq = tradeSeqs.merge(pair.id(), 1L, Long::sum);
+        trade.tradeSeq = tradeSeqs.merge(pair.origin(), 1L, Long::sum);
         trade.makerAccount = maker.account;
         trade.makerOrder = maker.id;
         trade.makerIsLevel = maker.level;
@@ -413,8 +677,12 @@ final class ReferenceShard {
         trade.makerPostOnly = maker.tif == TimeInForce.POST_ONLY;
         trade.price = price;
         trade.quantity = lots;
-        trade.makerFee = fee(buys ? quote : base, pair.makerFeeBps());
-        trade.takerFee = fee(buys ? base : quote, inUncross ? pair.makerFeeBps() : pair.takerFeeBps());
+        trade.makerRates = maker.rates;
+        trade.takerRates = taker.rates;
+        trade.makerFee = fee(buys ? quote : base, rate(maker, true));
+        trade.takerFee = fee(buys ? base : quote, rate(taker, inUncross));
+        trade.rebate =
+                inUncross ? 0 : Math.clamp((buys ? base : quote) * -rate(maker, true) / 1_000_000, 0, trade.takerFee);
         trade.takerReleased = buys && !taker.market ? (taker.price - price) * lots * pair.tickLotUnits() : 0;
         trade.makerReleased = buys ? 0 : (maker.price - price) * lots * pair.tickLotUnits();
         trade.makerLimit = maker.price;
@@ -436,12 +704,13 @@ final class ReferenceShard {
                                     taker.tif,
                                     taker.price,
                                     taker.total),
-                    pairSeqs.getOrDefault(pair.id(), 0L),
+                    lastPairSeq(pair.id()),
                     trade);
         } else {
             out.trade(trade);
         }
         lastPrices.put(pair.id(), price);
+        queueStops(pair.id());
         references.put(pair.id(), price);
         if (breaker(pair.id()).isOn()) {
             window.add(new Print(pair.id(), nowMicros, price));
@@ -468,9 +737,10 @@ final class ReferenceShard {
             }
             return verdict == null ? Outcome.APPLIED : verdict;
         }
-        boolean isTripped = guardOf(quote.account, quote.pair).tripped
+        Outcome ended = endOf(quote.pair);
+        boolean isTripped = guardOf(quote.account, terms(quote.pair).origin()).tripped
                 || guardOf(quote.account, ~terms(quote.pair).quote()).tripped;
-        Ladder asked = isTripped ? Ladder.EMPTY : Ladder.of(quote);
+        Ladder asked = isTripped || ended != null || isShutOut(quote) ? Ladder.EMPTY : Ladder.of(quote);
         LadderChange change = change(Cause.QUOTE, quote.account, quote.pair);
         for (Order old : levels(change)) {
             change.release(old.side, old.locked);
@@ -492,12 +762,14 @@ final class ReferenceShard {
                                 side,
                                 TimeInForce.POST_ONLY,
                                 asked.price(side, i),
-                                asked.lots(side, i));
+                                asked.lots(side, i))
+                        .setOptions(quote.options);
                 isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
             }
         }
         write(change);
-        return isTripped ? Outcome.PROTECTION_TRIPPED : Outcome.APPLIED;
+        Outcome otherwise = isShutOut(quote) ? Outcome.STALE : Outcome.APPLIED;
+        return isTripped ? Outcome.PROTECTION_TRIPPED : ended != null ? ended : otherwise;
     }
 
     /** Returns why the level is left out, if it is. */
@@ -529,7 +801,7 @@ final class ReferenceShard {
     private @Nullable Outcome obstacleTo(Order level) {
         List<Order> reached = makers(level, level.price);
         if (collects(level.pair)) {
-            return reached.stream().anyMatch(o -> o.account == level.account) ? Outcome.SELF_TRADE : null;
+            return reached.stream().anyMatch(level::isOwn) ? Outcome.SELF_TRADE : null;
         } else if (!reached.isEmpty()) {
             return Outcome.WOULD_CROSS;
         }
@@ -540,8 +812,8 @@ final class ReferenceShard {
 
     private Outcome protect(Request request) {
         guards.put(
-                new Owner(request.account, request.pair),
-                new Guard(request.quantity, request.get(OrderField.WINDOW_MILLIS)));
+                new Owner(request.account, terms(request.pair).origin()),
+                new Guard(request.quantity * terms(request.pair).lotUnits(), request.get(OrderField.WINDOW_MILLIS)));
         write(change(Cause.PROTECT, request.account, request.pair));
         return Outcome.APPLIED;
     }
@@ -557,7 +829,8 @@ final class ReferenceShard {
     }
 
     private void guard(Order level, Trade trade, boolean atOnce) {
-        if (guardOf(level.account, level.pair).trips(trade.quantity, nowMicros)) {
+        if (guardOf(level.account, terms(level).origin())
+                .trips(trade.quantity * terms(level).lotUnits(), nowMicros)) {
             pull(Cause.TRIP, level.account, level.pair, atOnce);
         }
         if (guardOf(level.account, ~terms(level).quote())
@@ -588,14 +861,14 @@ final class ReferenceShard {
 
     private void reportPulls() {
         for (LadderChange pull : pulls) {
-            pull.pairSeq = pairSeqs.merge(pull.pair, 1L, Long::sum);
+            pull.pairSeq = nextPairSeq(pull.pair);
             write(pulled(pull));
         }
         pulls.clear();
     }
 
     private LadderChange change(Cause cause, long account, int pair) {
-        return new LadderChange().start(cause, account, pair, pairSeqs.getOrDefault(pair, 0L));
+        return new LadderChange().start(cause, account, pair, lastPairSeq(pair));
     }
 
     private LadderChange pulled(LadderChange change) {
@@ -617,12 +890,24 @@ final class ReferenceShard {
     }
 
     private void write(LadderChange change) {
-        levels(change).forEach(level -> add(change.standing, level, null));
+        List<Order> levels = levels(change);
+        for (Order level : levels) {
+            add(change.standing, level, null);
+            level.publicId = level.publicId != 0 ? level.publicId : 100 * change.pairSeq + levels.indexOf(level);
+        }
         out.ladder(change);
     }
 
     private static void add(LevelList list, Order level, @Nullable Outcome outcome) {
-        list.add(level.id, level.side, level.price, level.total, level.filled, level.value, outcome);
+        list.add(
+                level.id,
+                level.side,
+                level.price,
+                level.total,
+                level.filled,
+                level.value,
+                outcome,
+                outcome == null ? level.publicId : 0);
     }
 
     private boolean isOutsideCollar(Order order, long price, long last) {
@@ -637,8 +922,17 @@ final class ReferenceShard {
         return pair.cost(best, lots) < pair.protection().minValueUnits();
     }
 
-    private static long fee(long received, int bps) {
-        return Math.min(received, Math.ceilDiv(received * bps, 10_000));
+    /** In millionths. */
+    private long rate(Order order, boolean asMaker) {
+        Pair pair = terms(order);
+        if (order.rates == FeeRates.OF_PAIR) {
+            return 100L * (asMaker ? pair.makerFeeBps() : pair.takerFeeBps());
+        }
+        return asMaker ? FeeRates.maker(order.rates, pair) : FeeRates.taker(order.rates, pair);
+    }
+
+    private static long fee(long received, long rate) {
+        return Math.clamp(Math.ceilDiv(received * rate, 1_000_000), 0, received);
     }
 
     private List<Order> opposite(Order taker) {
@@ -674,7 +968,12 @@ final class ReferenceShard {
     private void reportResting(Order order) {
         long needed = terms(order).paid(order.side, order.price, order.open());
         describeIfTraded(order);
-        out.resting(order.open(), order.locked - needed);
+        if (order.publicId == 0) {
+            order.publicId = 100 * lastPairSeq(order.pair);
+            out.resting(order.open(), order.locked - needed);
+        } else {
+            out.stillResting(order.open(), order.locked - needed, order.publicId);
+        }
         order.locked = needed;
     }
 

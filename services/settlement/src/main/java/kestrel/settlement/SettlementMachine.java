@@ -157,7 +157,8 @@ public final class SettlementMachine implements DerivedMachine {
                 trade.price > 0
                         && trade.quantity > 0
                         && isPartOf(settled.fee(Side.BUY), settled.baseUnits)
-                        && isPartOf(settled.fee(Side.SELL), settled.quoteUnits),
+                        && isPartOf(settled.fee(Side.SELL), settled.quoteUnits)
+                        && isPartOf(settled.rebate, settled.takerFee),
                 "a trade's amounts are positive, and its fees are within them");
         settled.postings(settle);
         balances.checkConserved(settled.base);

@@ -20,12 +20,16 @@ public final class Bench {
     }
 
     public static Summary run(Target target, Settings settings, Duration time) {
-        settings.guestPairs = settings.workload == Workload.AUCTION ? 1 : settings.guestPairs;
+        settings.guestPairs = settings.workload.hasSideShow() ? 1 : settings.guestPairs;
         try (Run run = new Run(target, settings)) {
             run.start();
-            if (settings.workload == Workload.AUCTION) {
-                try (Auctioneer auctioneer = new Auctioneer(run, target, settings.seed)) {
-                    auctioneer.hold(time);
+            if (settings.workload.hasSideShow()) {
+                try (SideShow show = new SideShow(run, target)) {
+                    if (settings.workload == Workload.AUCTION) {
+                        new Auctioneer(show, settings.seed).hold(time);
+                    } else {
+                        new StopCascade(show, settings.seed).hold(time);
+                    }
                 }
             }
             if (!settings.stages) {

@@ -14,6 +14,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.JavaCommand;
 import kestrel.cluster.NativeFolder;
+import kestrel.state.ChunkPool;
 
 /**
  * The audit that ends a run, in a JVM of its own. It holds the state of all services, which for a large venue is more
@@ -63,6 +64,7 @@ public final class ClosingAudit {
         ProcessHandle.current().parent().ifPresent(run -> {
             var _ = run.onExit().thenRun(() -> Runtime.getRuntime().halt(1));
         });
+        ChunkPool.limit(Runtime.getRuntime().maxMemory(), System::gc);
         PrintStream out = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         int code = 1;
         try {

@@ -34,7 +34,7 @@ final class Funding {
         population.listing().assets().forEach(_ -> provided.add(new BitSet()));
     }
 
-    /** Call it when no order is open. */
+    /** Call it while nobody trades. */
     void fund(Generators load) {
         load.call(client -> client.listBalances(this::found));
         long accounts = population.accounts().last();

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.client.Markets;
@@ -27,6 +28,13 @@ public record OtherRelease(Path launcher) {
     /** Runs a command on a cluster, and fails if that does. */
     public void run(ClusterFolder folder, String... command) {
         var _ = succeed(on(folder, command));
+    }
+
+    /** What a command prints, unless it fails. */
+    public Optional<String> tryRun(ClusterFolder folder, String... command) {
+        List<String> printed = new ArrayList<>();
+        int code = call(on(folder, command), lines -> lines.forEach(printed::add));
+        return code == 0 ? Optional.of(String.join("\n", printed)) : Optional.empty();
     }
 
     /** What the audit printed, unless it passed. */

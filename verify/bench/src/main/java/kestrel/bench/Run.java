@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import kestrel.bench.door.Door;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.load.Generators;
 import kestrel.bench.load.Guest;
@@ -100,9 +101,17 @@ public final class Run implements AutoCloseable {
     }
 
     void prepare() {
+        Funding funding = new Funding(population, settings.workload, checker.newHistory());
+        // A FIX session stores and sends a message for each deposit.
+        boolean fundsFirst = settings.door.each().contains(Door.FIX);
+        if (fundsFirst) {
+            funding.fund(load);
+        }
         load.awaitConnections();
         load.cancel(openOrders());
-        new Funding(population, settings.workload, checker.newHistory()).fund(load);
+        if (!fundsFirst) {
+            funding.fund(load);
+        }
         findOrigin();
         load.recordInto(checker);
         if (settings.deepOrders > 0) {

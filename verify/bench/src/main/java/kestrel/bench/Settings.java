@@ -96,8 +96,8 @@ public final class Settings {
         require(workload != Workload.QUOTES || door == Door.BINARY, "--workload quotes uses only the binary door");
         require(!stages || door == Door.BINARY, "--stages times only the binary door");
         require(
-                workload != Workload.AUCTION || (fleet == null && !stages),
-                "--workload auction cannot go with --generators or --stages");
+                !workload.hasSideShow() || (fleet == null && !stages),
+                "--workload " + workload + " cannot go with --generators or --stages");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
     }

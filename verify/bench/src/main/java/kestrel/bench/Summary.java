@@ -139,6 +139,8 @@ public final class Summary {
         latencies.forEach((name, latency) -> fields.put(name + "_us", latency.fields()));
         fields.putAll(figures);
         fields.put("slow_spells", longestSpells());
+        fields.put("p50_us_by_second", timeline.microsBySecond(0.5));
+        fields.put("p99_us_by_second", timeline.microsBySecond(0.99));
         return JsonMapper.shared().writeValueAsString(fields);
     }
 

@@ -113,7 +113,11 @@ public final class Target {
 
     /** The notes that a process of this machine has written. */
     public String output(String process) {
-        Path file = folder().outputFile(process);
+        return output(folder(), process);
+    }
+
+    public static String output(ClusterFolder site, String process) {
+        Path file = site.outputFile(process);
         try {
             return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
         } catch (IOException e) {
@@ -155,6 +159,13 @@ public final class Target {
 
     /** Returns what the audit found wrong. Processes that are away are not that, since faults may be under way. */
     public List<String> audit() {
-        return upgradedTo == null ? ClosingAudit.run(folder()) : upgradedTo.audit(folder());
+        if (upgradedTo == null) {
+            return ClosingAudit.run(folder());
+        }
+        List<String> problems = new ArrayList<>(upgradedTo.audit(folder()));
+        if (standby != null) {
+            upgradedTo.audit(standby().folder()).forEach(problem -> problems.add("at the standby, " + problem));
+        }
+        return problems;
     }
 }

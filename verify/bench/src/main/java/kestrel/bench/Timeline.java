@@ -3,6 +3,7 @@ package kestrel.bench;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Gatherers;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 
@@ -53,6 +54,18 @@ public final class Timeline {
                     before.refusals + slot[REFUSALS]));
         }
         return spells;
+    }
+
+    /** For each second, the time within which this share of its requests had their results, to an eighth. */
+    List<Long> microsBySecond(double share) {
+        return slots.stream()
+                .gather(Gatherers.windowFixed(1000 / SLOT_MILLIS))
+                .map(second -> {
+                    int[] sum = new int[BUCKETS];
+                    second.forEach(slot -> Arrays.setAll(sum, bucket -> sum[bucket] + slot[bucket]));
+                    return nanosAt(sum, share) / 1000;
+                })
+                .toList();
     }
 
     void add(Timeline other) {

@@ -17,7 +17,9 @@ public enum Action {
     /** No request, but the venue's taking one order or ladder off the book, which runs like one. */
     REMOVAL,
     /** No request, but a {@link Phase}, which runs like one. */
-    PHASE;
+    PHASE,
+    /** No request, but a triggered stop's entering the book, which runs like one. */
+    ENTRY;
 
     public static Action limit(TimeInForce timeInForce) {
         return switch (timeInForce) {

@@ -2,8 +2,10 @@ package kestrel.checker;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One pair's resting orders in price and time priority. An order is a row of a {@link Table}. */
@@ -40,8 +42,9 @@ final class Book {
         boolean includes(long price, long sweptFrom);
     }
 
-    private record Place(long account, Side side, long rank, long arrival) {
-        static final Comparator<Place> BY_PRIORITY = Comparator.comparingLong(Place::account)
+    /** The owner is an account, or the complement of a firm. */
+    private record Place(long owner, Side side, long rank, long arrival) {
+        static final Comparator<Place> BY_PRIORITY = Comparator.comparingLong(Place::owner)
                 .thenComparing(Place::side)
                 .thenComparingLong(place -> -place.rank)
                 .thenComparingLong(Place::arrival);
@@ -54,8 +57,19 @@ final class Book {
         long lastSend;
         long sentTick;
         long expiresAt;
+        OrderTerms terms = OrderTerms.NONE;
+
+        void set(Origin other) {
+            selfTrade = other.selfTrade;
+            firstSend = other.firstSend;
+            lastSend = other.lastSend;
+            sentTick = other.sentTick;
+            expiresAt = other.expiresAt;
+            terms = other.terms;
+        }
 
         void set(Request order) {
+            terms = order.terms;
             selfTrade = order.selfTrade;
             firstSend = order.firstSend;
             lastSend = order.lastSend;
@@ -67,6 +81,9 @@ final class Book {
     private final Table orders = new Table(ARRIVAL + 1);
     private final Levels bids = new Levels();
     private final Levels asks = new Levels();
+    /** By row, of the orders that have any. */
+    private final Int2ObjectHashMap<OrderTerms> terms = new Int2ObjectHashMap<>();
+
     private long arrivals;
 
     /** Kept only during an auction, where an order meets its account's own orders however deep they lie. */
@@ -86,16 +103,34 @@ final class Book {
         return levels.size == 0 ? Table.NONE : levels.oldest[levels.size - 1];
     }
 
-    /** The first of an account's own orders that its taker on this side would meet. */
-    int bestOwnFor(long account, Side taker) {
+    /** The first of its own orders that a taker on this side would meet. */
+    int bestOwnFor(long account, long firm, Side taker) {
+        int own = bestOf(account, taker);
+        int firms = firm == 0 ? Table.NONE : bestOf(~firm, taker);
+        if (own == Table.NONE || firms == Table.NONE) {
+            return own == Table.NONE ? firms : own;
+        }
+        return rank(own) > rank(firms) || (rank(own) == rank(firms) && isEarlier(own, firms)) ? own : firms;
+    }
+
+    /** For the self-trade rule. */
+    boolean isOwn(int order, long account, long firm) {
+        return account(order) == account || (firm != 0 && terms(order).firm() == firm);
+    }
+
+    OrderTerms terms(int order) {
+        return terms.isEmpty() ? OrderTerms.NONE : terms.getOrDefault(order, OrderTerms.NONE);
+    }
+
+    private int bestOf(long owner, Side taker) {
         if (byAccount == null) {
             TreeMap<Place, Integer> all = new TreeMap<>(Place.BY_PRIORITY);
-            forEach(order -> all.put(place(order), order));
+            forEach(order -> places(order).forEach(place -> all.put(place, order)));
             byAccount = all;
         }
         Side side = taker == Side.BUY ? Side.SELL : Side.BUY;
-        var best = byAccount.ceilingEntry(new Place(account, side, Long.MAX_VALUE, 0));
-        return best != null && best.getKey().account == account && best.getKey().side == side
+        var best = byAccount.ceilingEntry(new Place(owner, side, Long.MAX_VALUE, 0));
+        return best != null && best.getKey().owner == owner && best.getKey().side == side
                 ? best.getValue()
                 : Table.NONE;
     }
@@ -113,7 +148,8 @@ final class Book {
      * How a {@code fok} ends. It counts what is within its limit, before any order of its own unless it cancels those. If
      * the whole side holds too little, it is not fillable whatever work it would take to find that out.
      */
-    Outcome foresee(long account, Side taker, long limit, long quantity, boolean cancelsOwn, int piece, Reach reach) {
+    Outcome foresee(long account, Side taker, long limit, long quantity, Origin origin, int piece, Reach reach) {
+        boolean cancelsOwn = origin.selfTrade == SelfTrade.CANCEL_MAKER;
         Levels levels = taker == Side.BUY ? asks : bids;
         Work work = new Work();
         long wanted = quantity;
@@ -121,7 +157,7 @@ final class Book {
         for (int level = levels.size - 1; level >= 0; level--) {
             int order = levels.oldest[level];
             do {
-                boolean own = account(order) == account;
+                boolean own = isOwn(order, account, origin.terms.firm());
                 if (!within(taker, limit, price(order))
                         || (own ? !cancelsOwn : !reach.includes(price(order), sweptFrom))) {
                     return Outcome.NOT_FILLABLE;
@@ -168,8 +204,13 @@ final class Book {
         orders.set(order, SENT_TICK, origin.sentTick);
         orders.set(order, EXPIRES_AT, origin.expiresAt);
         orders.set(order, ARRIVAL, ++arrivals);
+        if (!origin.terms.equals(OrderTerms.NONE)) {
+            terms.put(order, origin.terms);
+        }
         if (byAccount != null) {
-            byAccount.put(place(order), order);
+            for (Place place : places(order)) {
+                byAccount.put(place, order);
+            }
         }
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
@@ -194,8 +235,9 @@ final class Book {
 
     void remove(int order) {
         if (byAccount != null) {
-            byAccount.remove(place(order));
+            places(order).forEach(byAccount::remove);
         }
+        terms.remove(order);
         Levels levels = levelsOf(order);
         int level = Arrays.binarySearch(levels.ranks, 0, levels.size, rank(order));
         int next = next(order);
@@ -234,6 +276,7 @@ final class Book {
         into.lastSend = lastSend(order);
         into.sentTick = sentTick(order);
         into.expiresAt = expiresAt(order);
+        into.terms = terms(order);
     }
 
     long lastSend(int order) {
@@ -297,8 +340,10 @@ final class Book {
         join(order, order);
     }
 
-    private Place place(int order) {
-        return new Place(account(order), side(order), rank(order), orders.get(order, ARRIVAL));
+    private List<Place> places(int order) {
+        Place own = new Place(account(order), side(order), rank(order), orders.get(order, ARRIVAL));
+        long firm = terms(order).firm();
+        return firm == 0 ? List.of(own) : List.of(own, new Place(~firm, own.side, own.rank, own.arrival));
     }
 
     private Levels levelsOf(int order) {

@@ -1,6 +1,9 @@
 package kestrel.checker;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import kestrel.checker.recording.Header;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -11,8 +14,15 @@ final class Desk {
     /** With this many requests behind a missing number, the number is declared lost, to bound memory. */
     private static final int MAX_WAITING = 1 << 23;
 
+    /** As it was first listed. */
     final Pair pair;
-    final Rules rules;
+
+    final Lineage lineage = new Lineage();
+    /** By the id of each listing, oldest first. */
+    final SequencedMap<Integer, Rules> listings = new LinkedHashMap<>();
+    /** Of the listing that the pair has come to, as far as it has run. */
+    Rules rules;
+
     final Pulls pulls;
     final Phases phases;
     long requestsRun;
@@ -22,7 +32,7 @@ final class Desk {
     private final Reports reports;
     private final Options options;
     private final Requests inFlight = new Requests();
-    private final Long2ObjectHashMap<Request> waiting = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Request> waiting = lineage.upcoming;
 
     /**
      * By {@code pair_seq}, the takers whose last event has yet to come: only that tells where one in pieces stopped. An
@@ -30,8 +40,15 @@ final class Desk {
      */
     private final Long2ObjectHashMap<Request> taking = new Long2ObjectHashMap<>();
 
+    /** By account, those of its latest request that had any. */
+    private final Long2ObjectHashMap<Given> termsGiven = new Long2ObjectHashMap<>();
+
+    private record Given(long pairSeq, OrderTerms terms) {}
+
     private long nextPairSeq = 1;
     private long sends;
+    /** See {@link #under}. */
+    Rules named;
 
     Desk(Pair pair, boolean listed, Workspace workspace) {
         this.pair = pair;
@@ -41,11 +58,31 @@ final class Desk {
         options = new Options(pair, workspace);
         pulls = new Pulls(pair, workspace);
         phases = new Phases(pair, workspace);
-        rules = new Rules(pair, workspace, reports, pulls, phases);
+        rules = new Rules(pair, workspace, reports, pulls, phases, lineage);
+        listings.put(pair.id(), rules);
+        named = rules;
+    }
+
+    /** Says which of its listings the next record names. */
+    Desk under(int id) {
+        named = id == named.pair.id() ? named : listings.getOrDefault(id, named);
+        return this;
+    }
+
+    /** An operator asks for the listing's end, and perhaps for a next one. */
+    void ending(@Nullable Pair next) {
+        if (named.endAskedTick == 0) {
+            named.endAskedTick = Math.max(1, workspace.now());
+            workspace.hold(named.endAskedTick);
+        }
+        if (next != null) {
+            listings.put(next.id(), new Rules(next, workspace, reports, pulls, phases, lineage));
+        }
     }
 
     void sent(Request request) {
         request.state = Request.State.SENT;
+        request.listing = named.pair.id();
         request.firstSend = ++sends;
         request.lastSend = sends;
         request.sentTick = workspace.now();
@@ -65,6 +102,10 @@ final class Desk {
         } else {
             inFlight.add(request);
         }
+    }
+
+    void gaveTerms(long account, long pairSeq, OrderTerms terms) {
+        termsGiven.put(account, new Given(pairSeq, terms));
     }
 
     void timerLapsed(long account) {
@@ -120,6 +161,7 @@ final class Desk {
         removal.removesLadder = ofLadder;
         removal.action = Action.REMOVAL;
         removal.cause = cause;
+        removal.listing = named.pair.id();
         removal.account = event.account;
         removal.target = event.id;
         removal.pairSeq = event.pairSeq;
@@ -127,7 +169,9 @@ final class Desk {
         removal.resultMicros = event.micros;
         removal.sentTick = workspace.now();
         removal.resultTick = workspace.now();
-        if (cause != Removal.EXPIRY) {
+        if (cause == Removal.PAIR_ENDED) {
+            removal.sentTick = named.endAskedTick;
+        } else if (cause != Removal.EXPIRY) {
             pulls.explain(removal);
         }
         workspace.hold(removal.sentTick);
@@ -147,6 +191,20 @@ final class Desk {
             if (step.volume() == 0 || taking.putIfAbsent(pairSeq, change) != null) {
                 sequence(change);
             }
+        }
+    }
+
+    /** The entry runs in its turn like a request, once its last event has come. */
+    void triggered(long account, long id, long pairSeq, long venueMicros) {
+        Request entry = new Request();
+        entry.action = Action.ENTRY;
+        entry.listing = named.pair.id();
+        entry.account = account;
+        entry.id = id;
+        entry.pairSeq = pairSeq;
+        entry.venueMicros = venueMicros;
+        if (taking.putIfAbsent(pairSeq, entry) != null) {
+            sequence(entry);
         }
     }
 
@@ -183,16 +241,21 @@ final class Desk {
             Request ended = takerEndedBy(event);
             reports.reported(event);
             if (ended != null) {
+                ended.endsAtCollar = event.outcome == Outcome.PRICE_COLLAR;
+                ended.staleAtOnce = ended.action == Action.ENTRY && event.outcome == Outcome.STALE;
+                ended.resultTick = ended.action == Action.ENTRY ? workspace.now() : ended.resultTick;
                 sequence(ended);
             }
             return;
         }
         if (request.state == Request.State.SENT) {
             violation(Promise.ACCEPTED_FIRST, event + " came before its request was accepted");
-            accept(request, 0, request.action.amends() ? 0 : rules.lockOf(request));
+            accept(request, 0, request.action.amends() ? 0 : named.lockOf(request));
         }
         giveResult(request, event);
         request.expiredAtOnce = event.kind == Event.Kind.DONE && event.outcome == Outcome.EXPIRED;
+        request.endsAtCollar = false;
+        request.staleAtOnce = event.kind == Event.Kind.DONE && event.outcome == Outcome.STALE;
         if (request.action.amends()) {
             request.outcome = event.outcome;
             event.kind = Event.Kind.AMENDED;
@@ -210,8 +273,20 @@ final class Desk {
                     Promise.PAIR_SEQUENCE,
                     request + " was accepted as pair_seq " + request.pairSeq + ", then " + event);
         }
+        // Only what takes orders away may be passed on to a later listing.
+        boolean hasTerms = request.action != Action.CANCEL
+                && (request.action != Action.QUOTE
+                        || !Objects.requireNonNull(request.quote).isPull());
+        if (request.listing != named.pair.id()
+                && hasTerms
+                && !(request.action == Action.QUOTE && request.quoteOutcome != QuoteOutcome.APPLIED)) {
+            violation(Promise.TRADING_RULES, request + " was made for one listing, and read by another");
+        }
+        request.listing = named.pair.id();
         request.state = Request.State.SEQUENCED;
         request.pairSeq = event.pairSeq;
+        Given given = termsGiven.isEmpty() ? null : termsGiven.get(request.account);
+        request.terms = given != null && given.pairSeq == event.pairSeq ? given.terms : OrderTerms.NONE;
         request.resultTick = workspace.now();
         request.resultMicros = event.micros;
         request.venueMicros = event.venueMicros;
@@ -232,13 +307,14 @@ final class Desk {
 
     void finish() {
         new TreeMap<>(taking).values().forEach(this::sequence);
+        runFrom(waiting.remove(nextPairSeq));
         for (long pairSeq :
                 waiting.keySet().stream().mapToLong(Long::longValue).sorted().toArray()) {
             skipTo(pairSeq);
         }
         inFlight.all().forEach(this::abandon);
         pulls.all().forEach(this::abandon);
-        rules.finish();
+        listings.values().forEach(Rules::finish);
         phases.finish();
         reports.finish();
     }
@@ -268,18 +344,23 @@ final class Desk {
         } else if (reason == Rejection.AUCTION) {
             phases.rejectedForAuction(request);
         } else if (request.action.isOfLadder()) {
+<<<<<<< HEAD
             if (listed && request.action == Action.QUOTE && !(reason == Rejection.NOT_RECEIVED && request.once)) {
                 rules.quotes.judgeRejection(request, reason);
+=======
+            if (listed && request.action == Action.QUOTE) {
+                named.quotes.judgeRejection(request, reason);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
         } else if (request.action == Action.CANCEL) {
             if (listed && request.account > 0 && request.id > 0 && request.target > 0) {
                 violation(Promise.CANCEL_NOT_REJECTED, request + " was rejected");
             }
         } else if (reason == Rejection.SIZE) {
-            if (listed && !pair.guards().forbid(pair, request)) {
+            if (listed && !named.pair.guards().forbid(named.pair, request)) {
                 violation(Promise.JUSTIFIED_REJECTION, request + " was rejected for a size that its pair allows");
             }
-        } else if (reason == Rejection.INSUFFICIENT_FUNDS && listed) {
+        } else if (reason == Rejection.INSUFFICIENT_FUNDS && listed && named.equals(rules)) {
             Side side = request.side;
             long needed = rules.lockOf(request);
             if (request.action == Action.REPLACE) {
@@ -289,7 +370,7 @@ final class Desk {
                     return;
                 }
                 side = rules.book.side(order);
-                needed = Money.lock(pair, side, request.price, request.quantity);
+                needed = Money.lock(rules.pair, side, request.price, request.quantity);
             }
             if (needed > 0) {
                 workspace.ask(
@@ -344,13 +425,17 @@ final class Desk {
                 || (found.state == Request.State.ACCEPTED && found.pairSeq == event.pairSeq)) {
             return found;
         }
-        boolean onBook = rules.book.find(event.account, event.id) != Table.NONE;
+        boolean onBook = rules.book.find(event.account, event.id) != Table.NONE
+                || rules.stops.find(event.account, event.id) != null;
         boolean stillOpen = (onBook || earlierOrder) && reports.leavesOpen(event.account, event.id, onBook);
         return stillOpen || reports.awaits(event) ? null : found;
     }
 
     private static boolean canStart(Event event, Request request) {
-        if (event.kind == Event.Kind.DONE && event.outcome == Outcome.WOULD_CROSS) {
+        if (event.kind == Event.Kind.DONE
+                && (event.outcome == Outcome.WOULD_CROSS
+                        || event.outcome == Outcome.WOULD_TRIGGER
+                        || event.outcome == Outcome.STALE)) {
             return request.action != Action.CANCEL;
         }
         return request.action.amends() == endsOnlyAmendments(event);
@@ -359,11 +444,13 @@ final class Desk {
     private static boolean endsOnlyAmendments(Event event) {
         return event.outcome == Outcome.APPLIED
                 || event.outcome == Outcome.TOO_LATE
+                || event.outcome == Outcome.WRONG_TYPE
                 || event.outcome == Outcome.SHORT_LOCK;
     }
 
+    /** Only a maker's later reports tell where a limit by value stopped a sweep, so once there is one, nothing runs before the end. */
     private void sequence(Request request) {
-        if (request.pairSeq == nextPairSeq) {
+        if (request.pairSeq == nextPairSeq && !workspace.valueLimits.isInUse()) {
             runFrom(request);
         } else if (request.pairSeq < nextPairSeq || waiting.putIfAbsent(request.pairSeq, request) != null) {
             violation(Promise.PAIR_SEQUENCE, request + " has pair_seq " + request.pairSeq + ", which was not free");
@@ -381,7 +468,7 @@ final class Desk {
         }
     }
 
-    private void runFrom(Request first) {
+    private void runFrom(@Nullable Request first) {
         for (Request request = first; request != null; request = waiting.remove(nextPairSeq)) {
             nextPairSeq = request.pairSeq + 1;
             run(request);
@@ -391,6 +478,15 @@ final class Desk {
     private void run(Request request) {
         if (request.step != null) {
             rules.change(request, request.step);
+            if (request.step.phase() == Phase.DELISTED) {
+                rules.endListing(request, false);
+            } else if (request.step.phase() == Phase.RELISTED) {
+                relist(request, request.step);
+            }
+            return;
+        }
+        if (request.action == Action.ENTRY) {
+            rules.run(request);
             return;
         }
         options.ran(request);
@@ -406,9 +502,22 @@ final class Desk {
                 }
             }
         }
-        rules.run(request);
+        (request.listing == rules.pair.id() ? rules : listings.getOrDefault(request.listing, rules)).run(request);
         requestsRun += request.action == Action.REMOVAL ? 0 : 1;
         forget(request);
+    }
+
+    private void relist(Request change, PhaseStep step) {
+        Rules earlier = rules;
+        earlier.endListing(change, true);
+        rules = listings.values().stream()
+                .filter(later -> later.pair.id() > earlier.pair.id())
+                .findFirst()
+                .orElse(earlier);
+        if (rules.equals(earlier)) {
+            violation(Promise.TRADING_RULES, change + " begins a listing that no operator asked for");
+        }
+        rules.takePricesOver(earlier, change, step);
     }
 
     private void forget(Request request) {

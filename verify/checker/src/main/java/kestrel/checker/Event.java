@@ -1,5 +1,7 @@
 package kestrel.checker;
 
+import org.jspecify.annotations.Nullable;
+
 /** A matching event, either reported to a client or expected by the checker's book. Unused fields are zero. */
 final class Event {
     enum Kind {
@@ -22,8 +24,12 @@ final class Event {
     Side side = Side.BUY;
     long price;
     long quantity;
+    /** Of a {@code waiting}, which has the kind of a {@code resting}. */
+    long stopPrice;
+
     long tradeSeq;
     long fee;
+    long rebate;
     Outcome outcome = Outcome.FILLED;
 
     boolean reported;
@@ -41,6 +47,9 @@ final class Event {
     long tick;
     /** Whether this expected fill is of an order on the book, whose money moves with no request of its own. */
     boolean passive;
+    /** The listing that a passive fill's amounts are of. */
+    @Nullable
+    Pair terms;
     /** Whether a passive fill takes the last of its order. */
     boolean closes;
     /** What a passive fill frees of its order's lock, beyond what it pays. */
@@ -57,6 +66,8 @@ final class Event {
         outcome = Outcome.FILLED;
         passive = false;
         level = 0;
+        stopPrice = 0;
+        rebate = 0;
         return terms(Side.BUY, 0, 0).trade(0, 0);
     }
 
@@ -83,13 +94,14 @@ final class Event {
         return this;
     }
 
-    /** Equal in everything but the trade's number and fee. */
+    /** Equal in everything but the trade's number, fee and rebate. */
     boolean sameTerms(Event other) {
         return kind == other.kind
                 && id == other.id
                 && level == other.level
                 && side == other.side
                 && price == other.price
+                && stopPrice == other.stopPrice
                 && quantity == other.quantity
                 && outcome == other.outcome;
     }
@@ -98,8 +110,10 @@ final class Event {
     public String toString() {
         String terms = side + " " + quantity + " at " + price;
         String what = switch (kind) {
-            case RESTING -> "resting " + terms;
-            case MAKER_FILL, TAKER_FILL -> kind + " " + terms + ", trade_seq " + tradeSeq + ", fee " + fee;
+            case RESTING -> (stopPrice == 0 ? "resting " : "waiting for " + stopPrice + " to ") + terms;
+            case MAKER_FILL, TAKER_FILL ->
+                kind + " " + terms + ", trade_seq " + tradeSeq + ", fee " + fee
+                        + (rebate == 0 ? "" : ", rebate " + rebate);
             case DONE, AMENDED -> "done " + outcome;
             case QUOTED, PULLED -> kind.toString();
         };

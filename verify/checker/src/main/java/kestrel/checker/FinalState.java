@@ -11,7 +11,10 @@ public interface FinalState {
     /** The same for every level of a quote. */
     void openLevel(long account, long id, int pair, Level level);
 
-    /** Every trade of the ledger, in the ledger's order within each pair. */
+    /** A stop that has yet to enter its book. A {@code stop_market} has no price. */
+    void openStop(long account, long id, int pair, Level terms, long stopPrice);
+
+    /** Every trade of the ledger, in the ledger's order within each pair. A negative maker's fee is a rebate. */
     void ledgerTrade(
             int pair,
             long tradeSeq,

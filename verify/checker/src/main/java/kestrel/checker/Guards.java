@@ -43,7 +43,7 @@ public record Guards(int collarBps, long minValue, long maxQuantity, Breaker bre
     /** Whether funds must reject an order or a replace. A market order has no price, and is valued on the book. */
     boolean forbid(Pair pair, Request request) {
         return isTooLarge(request.quantity)
-                || (request.action != Action.MARKET && isTooSmall(pair, request.price, request.quantity));
+                || (request.price != 0 && isTooSmall(pair, request.price, request.quantity));
     }
 
     private static BigInteger product(long left, long right) {

@@ -28,6 +28,12 @@ public interface History {
     /** {@code maxSpend} is 0 when the order has none. */
     void sentMarket(long account, long id, int pair, Side side, long quantity, long maxSpend);
 
+    /** Gives a stop price to the next order or replace, or makes the next {@link #resting} a {@code waiting}. */
+    void nextHasStop(long stopPrice);
+
+    /** The stop's events as it enters the book follow, under this number. */
+    void triggered(long account, long id, int pair, long pairSeq);
+
     void sentCancel(long account, long id, int pair, long target);
 
     void sentReplace(long account, long id, int pair, long target, long price, long quantity);
@@ -41,6 +47,20 @@ public interface History {
     /** A quantity of 0 turns the protection off. */
     void sentProtect(long account, long id, int pair, long quantity, long windowMicros);
 
+    /** The same for a value in the pair's quote asset, across all the pairs of that. The checker then keeps all later requests until it finishes. */
+    void sentValueLimit(long account, long id, int pair, long units, long windowMicros);
+
+    /** Record it before it is asked for, and again once it is confirmed. Zero stands for no class, and for no firm. */
+    void accountSet(long account, long feeClass, long firm, boolean confirmed);
+
+    /** Likewise. */
+    void feeClassSet(long feeClass, Rates rates, boolean confirmed);
+
+    /** Goes before the first event of an order, or a quote's own {@code done}, if the venue has given it any terms. */
+    void hasTerms(long account, int pair, long pairSeq, OrderTerms terms);
+
+    void nextFillHasRebate(long units);
+
     /** Says that the next event is a level's, which has this price. Its id is that of the quote that made it. */
     void nextIsOfLevel(Side side, long price);
 
@@ -48,7 +68,7 @@ public interface History {
     void quoted(long account, long id, int pair, long pairSeq, QuoteOutcome outcome, long lockedQuote, long lockedBase);
 
     /** The makers' protection has tripped. Each level's end follows, as {@link #removed}. It needs {@link #venueTimeIs} for every fill. */
-    void pulled(long account, int pair, long pairSeq);
+    void pulled(long account, int pair, long pairSeq, Removal cause);
 
     /** Gives the next request that is recorded its options. Times are microseconds since the Unix epoch, or 0. */
     void nextHas(boolean once, SelfTrade selfTrade, long expiresAt, long validUntil);
@@ -73,6 +93,12 @@ public interface History {
 
     /** Any number of clients may record the same step. Fields that it lacks are 0. */
     void phaseChanged(int pair, long pairSeq, Phase phase, long price, long volume, long endsAtMicros);
+
+    /**
+     * The operator asks for the pair to go on under a new id and grid, also after it was delisted, or with zeros for all three, to be delisted. Only a {@link DirectChecker}
+     * can follow a pair to its new id.
+     */
+    void listingEnds(int pair, int nextId, long basePerLot, long quotePerTickLot);
 
     /** From now on a timer may cancel the account's orders in the pair. Record it before the timer is set. */
     void timerStarted(long account, int pair);

@@ -14,8 +14,6 @@ final class Ladder {
     /** Of the last quote that placed levels. */
     final Book.Origin origin = new Book.Origin();
 
-    long highestNumber;
-
     /** One removal has a report for each level, and this is the {@code pair_seq} of the last that was heard. */
     long lastRemovalHeard;
 }

@@ -14,9 +14,10 @@ final class Ladders {
     private final Book book;
     private final Workspace workspace;
     private final Reports reports;
-    private final Long2ObjectHashMap<Ladder> byAccount = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Ladder> byAccount;
 
-    Ladders(Pair pair, Book book, Workspace workspace, Reports reports) {
+    Ladders(Pair pair, Book book, Workspace workspace, Reports reports, Lineage lineage) {
+        byAccount = lineage.ladders;
         this.pair = pair;
         this.book = book;
         this.workspace = workspace;
@@ -25,6 +26,10 @@ final class Ladders {
 
     Ladder of(long account) {
         return byAccount.computeIfAbsent(account, (long _) -> new Ladder());
+    }
+
+    boolean hasLevels(long account) {
+        return !of(account).orders.isEmpty();
     }
 
     Level levelOf(int order) {

@@ -3,6 +3,8 @@ package kestrel.checker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The makers' protection on one pair: when it must trip, and that each trip is told in its turn. */
@@ -19,19 +21,21 @@ final class MakerProtection {
         }
     }
 
-    private static final class Maker {
-        final ArrayDeque<Fill> window = new ArrayDeque<>();
+    /** Its amounts are in units of the base asset. */
+    static final class Maker {
+        private final ArrayDeque<Fill> window = new ArrayDeque<>();
 
         /** From each {@code protect} that has tripped to the next. */
-        final List<Sends> trips = new ArrayList<>();
+        private final List<Sends> trips = new ArrayList<>();
 
         /** The quotes that were rejected for a trip. */
-        final List<Sends> rejected = new ArrayList<>();
+        private final List<Sends> rejected = new ArrayList<>();
 
         long protectedAt;
         long limit;
         long windowMicros;
         long filled;
+        int pullsByValue;
 
         boolean isTripped() {
             return !trips.isEmpty() && trips.getLast().last == Long.MAX_VALUE;
@@ -41,14 +45,25 @@ final class MakerProtection {
     private final Pair pair;
     private final Workspace workspace;
     private final Ladders ladders;
-    private final Long2ObjectHashMap<Maker> makers = new Long2ObjectHashMap<>();
+    private final Reports reports;
+    /** By {@code pair_seq}, what has yet to run. */
+    private final Long2ObjectHashMap<Request> upcoming;
+
+    private final Long2ObjectHashMap<Maker> makers;
 
     /** Accounts that have tripped, whose ladders stand until a {@code fok} or an uncross has finished. */
     private final List<Long> due = new ArrayList<>();
 
-    private final ArrayDeque<Trip> untold = new ArrayDeque<>();
+    private final List<Long> dueByValue = new ArrayList<>();
 
-    MakerProtection(Pair pair, Workspace workspace, Ladders ladders) {
+    private final ArrayDeque<Trip> untold = new ArrayDeque<>();
+    /** Those of the limits by value, which may be told in any order among the others. */
+    private final List<Trip> untoldByValue = new ArrayList<>();
+
+    MakerProtection(Pair pair, Workspace workspace, Ladders ladders, Reports reports, Lineage lineage) {
+        this.reports = reports;
+        upcoming = lineage.upcoming;
+        makers = lineage.makers;
         this.pair = pair;
         this.workspace = workspace;
         this.ladders = ladders;
@@ -58,8 +73,13 @@ final class MakerProtection {
         if (request.quoteOutcome != QuoteOutcome.APPLIED || (request.locked | request.lockedBase) != 0) {
             violation(request + " ended " + request.quoteOutcome + ", or locked money");
         }
+        ladders.expect(Event.Kind.QUOTED, request);
+        if (request.byValue) {
+            workspace.valueLimits.set(request, pair);
+            return;
+        }
         Maker maker = maker(request.account);
-        maker.limit = request.quantity;
+        maker.limit = Math.min(request.quantity, Long.MAX_VALUE / pair.basePerLot()) * pair.basePerLot();
         maker.windowMicros = request.windowMicros;
         maker.window.clear();
         maker.filled = 0;
@@ -67,15 +87,32 @@ final class MakerProtection {
             maker.trips.set(maker.trips.size() - 1, new Sends(maker.protectedAt, request.lastSend));
         }
         maker.protectedAt = request.firstSend;
+<<<<<<< HEAD
 
         ladders.expect(Event.Kind.QUOTED, request);
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
-    boolean isTripped(long account) {
-        return maker(account).isTripped();
+    /** Whether a quote must end for a trip. Each limit by value trips once, and only a later one ends that. */
+    boolean stops(Request quote) {
+        Maker maker = maker(quote.account);
+        if (maker.isTripped() || !workspace.valueLimits.concerns(quote.account, pair)) {
+            return maker.isTripped();
+        }
+        if (quote.quoteOutcome == QuoteOutcome.PROTECTION_TRIPPED) {
+            workspace.valueLimits.tripped(quote.account, pair, quote.resultTick);
+            return true;
+        }
+        return maker.pullsByValue > 0
+                && maker.pullsByValue >= workspace.valueLimits.countSentBy(quote.account, pair, quote.resultTick);
     }
 
-    void levelFilled(long account, long quantity, long venueMicros) {
+    void levelFilled(Request cause, long account, long price, long lots, long venueMicros) {
+        long quantity = Money.base(pair, lots);
+        if (workspace.valueLimits.concerns(account, pair)) {
+            countValue(cause, account, Money.quote(pair, price, lots), venueMicros);
+        }
         Maker maker = maker(account);
         if (maker.limit == 0 || maker.isTripped()) {
             return;
@@ -92,13 +129,33 @@ final class MakerProtection {
         }
     }
 
+    boolean isDueByValue() {
+        return !dueByValue.isEmpty();
+    }
+
+    /** A pull that follows the taker may be for other pairs' fills. Then the ladder stood, and its next level may be what stopped the taker. */
+    void spareIfTheyStop(Request taker, Side side, LongPredicate beyondBreaker, LongPredicate beyondCollar) {
+        Request next = upcoming.get(taker.pairSeq + 1);
+        boolean trips = next != null && next.step != null;
+        dueByValue.removeIf(account -> ladders.of(account).orders.stream()
+                .map(ladders::levelOf)
+                .filter(level -> level.side() != side)
+                .limit(1)
+                .anyMatch(level -> (trips && beyondBreaker.test(level.price()))
+                        || (taker.endsAtCollar && beyondCollar.test(level.price()))));
+    }
+
     /** Takes the ladders that have tripped off the book. */
     void pullDue(Request cause) {
         for (int i = 0; i < due.size(); i++) {
             workspace.hold(cause.sentTick);
-            untold.add(new Trip(due.get(i), ladders.removeAll(due.get(i)), cause.sentTick));
+            untold.add(new Trip(due.get(i), new ArrayList<>(ladders.removeAll(due.get(i))), cause.sentTick));
         }
         due.clear();
+        while (!dueByValue.isEmpty()) {
+            long account = dueByValue.removeLast();
+            untoldByValue.add(new Trip(account, new ArrayList<>(ladders.removeAll(account)), cause.sentTick));
+        }
     }
 
     void told(Request pull) {
@@ -109,8 +166,28 @@ final class MakerProtection {
         }
         Trip trip = untold.remove();
         ladders.expect(Event.Kind.PULLED, pull);
+        untoldByValue.stream().filter(other -> other.account == pull.account).forEach(other -> {
+            trip.levels.addAll(other.levels);
+            other.levels.clear();
+        });
         ladders.cancel(pull, trip.levels, trip.possibleTick);
         workspace.release(trip.possibleTick);
+    }
+
+    /** Whichever of an account's pulls comes first has its levels. */
+    void toldByValue(Request pull) {
+        List<Ladders.Ended> levels = new ArrayList<>(ladders.removeAll(pull.account));
+        Stream.concat(untoldByValue.stream(), untold.stream())
+                .filter(trip -> trip.account == pull.account)
+                .forEach(trip -> {
+                    levels.addAll(trip.levels);
+                    trip.levels.clear();
+                });
+        untoldByValue.removeIf(trip -> trip.levels.isEmpty());
+        maker(pull.account).pullsByValue++;
+        workspace.valueLimits.tripped(pull.account, pair, pull.resultTick);
+        ladders.expect(Event.Kind.PULLED, pull);
+        ladders.cancel(pull, levels, ladders.of(pull.account).origin.sentTick);
     }
 
     /** Only the breaker's trip may come between a request and the pulls that it caused. */
@@ -130,10 +207,47 @@ final class MakerProtection {
     void finish() {
         requireAllTold();
         makers.forEach((account, maker) -> {
+            boolean hasValueLimit = workspace.valueLimits.concerns(account, pair);
+            if (hasValueLimit && ladders.hasLevels(account)) {
+                workspace.valueLimits.leftStanding(account, pair);
+            }
             if (maker.rejected.stream().anyMatch(quote -> maker.trips.stream().noneMatch(quote::overlaps))) {
-                violation("a quote of account " + account + " was rejected, but its last protect never tripped");
+                if (hasValueLimit) {
+                    workspace.valueLimits.tripped(account, pair, Long.MAX_VALUE);
+                } else {
+                    violation("a quote of account " + account + " was rejected, but its last protect never tripped");
+                }
             }
         });
+    }
+
+    /** A ladder whose pull follows the request must have left the book with its last fill. */
+    private void countValue(Request cause, long account, long units, long venueMicros) {
+        Event fill = reports.nextReported(account);
+        boolean tripped = isPulledByValueAfter(cause, account);
+        workspace.valueLimits.filled(
+                account, pair, units, venueMicros, cause.sentTick, fill == null ? workspace.now() : fill.tick, tripped);
+        if (tripped && !reports.meetsMoreLevels(account)) {
+            dueByValue.add(account);
+        }
+    }
+
+    private boolean isPulledByValueAfter(Request cause, long account) {
+        for (Request next = upcoming.get(cause.pairSeq + 1);
+                next != null && isAftermath(next);
+                next = upcoming.get(next.pairSeq + 1)) {
+            if (next.cause == Removal.VALUE_LIMIT && next.account == account) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isAftermath(Request next) {
+        return next.step != null
+                ? next.step.phase() == Phase.BREAKER
+                : next.action == Action.REMOVAL
+                        && (next.cause == Removal.PROTECTION || next.cause == Removal.VALUE_LIMIT);
     }
 
     private Maker maker(long account) {

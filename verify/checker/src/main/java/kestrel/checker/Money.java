@@ -5,6 +5,7 @@ public final class Money {
     static final long OVERFLOW = -1;
 
     static final long BPS = 10_000;
+    private static final long WHOLE_RATE = 1_000_000;
 
     private Money() {}
 
@@ -25,8 +26,16 @@ public final class Money {
         return product(quantity, pair.basePerLot());
     }
 
-    static long fee(long received, int bps) {
-        return bps >= BPS ? received : received / BPS * bps + Math.ceilDiv(received % BPS * bps, BPS);
+    /** For one of the {@link Rates}. */
+    static long fee(long received, long rate) {
+        long part = Math.clamp(rate, 0, WHOLE_RATE);
+        return received / WHOLE_RATE * part + Math.ceilDiv(received % WHOLE_RATE * part, WHOLE_RATE);
+    }
+
+    /** In the asset that the taker receives. */
+    static long rebate(long takerReceived, long makerRate, long takerFee) {
+        long part = Math.clamp(-makerRate, 0, WHOLE_RATE);
+        return Math.min(takerFee, takerReceived / WHOLE_RATE * part + takerReceived % WHOLE_RATE * part / WHOLE_RATE);
     }
 
     /** The worst price that a market order takes when the best that it meets is {@code best}. */

@@ -15,5 +15,11 @@ public enum Outcome {
     BELOW_MIN_VALUE,
     WORK_LIMIT,
     BREAKER,
-    AUCTION
+    AUCTION,
+    /** Whoever records it has seen the request wait a second, in a venue of several partitions. */
+    STALE,
+    WOULD_TRIGGER,
+    WRONG_TYPE,
+    /** The listing that it was made for has been relisted or delisted. */
+    PAIR_ENDED
 }

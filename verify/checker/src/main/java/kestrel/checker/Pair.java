@@ -1,5 +1,8 @@
 package kestrel.checker;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
 /**
  * A pair's terms. Pair and asset ids are the caller's own, from 0 to {@link #MAX_ID}.
  *
@@ -47,5 +50,33 @@ public record Pair(
         if (basePerLot <= 0 || quotePerTickLot <= 0 || (makerFeeBps | takerFeeBps | marketBandBps) < 0) {
             throw new IllegalArgumentException("pair " + id + " needs a positive grid and no negative fee or band");
         }
+    }
+
+    /** Its next listing. */
+    Pair relisted(int newId, long newBasePerLot, long newQuotePerTickLot) {
+        Guards next = new Guards(
+                guards.collarBps(),
+                guards.minValue(),
+                guards.maxQuantity() * basePerLot / newBasePerLot,
+                guards.breaker());
+        return new Pair(
+                newId,
+                baseAsset,
+                quoteAsset,
+                newBasePerLot,
+                newQuotePerTickLot,
+                makerFeeBps,
+                takerFeeBps,
+                marketBandBps,
+                next);
+    }
+
+    /** The nearest of its ticks to a price of another listing, or the lower of two. */
+    long ticksOf(Pair other, long price) {
+        BigDecimal value = BigDecimal.valueOf(price).multiply(BigDecimal.valueOf(other.quotePerTickLot));
+        BigDecimal tick = BigDecimal.valueOf(quotePerTickLot).multiply(BigDecimal.valueOf(other.basePerLot));
+        return value.multiply(BigDecimal.valueOf(basePerLot))
+                .divide(tick, RoundingMode.HALF_DOWN)
+                .longValue();
     }
 }

@@ -61,6 +61,7 @@ final class PairStage implements Sink {
                 Desk desk = desk(Header.pair(header));
                 switch (Header.firstCode(header)) {
                     case Header.STOPS_TIMER -> desk.pulls.timerStopped(account);
+                    case Header.TRIGGERS -> desk.triggered(account, id, words[at + 4], words[at + 5]);
                     case Header.LAPSES_TIMER -> desk.timerLapsed(account);
                     case Header.ASKS_FOR_PHASE -> desk.phases.operatorAsked(PHASES[Header.secondCode(header)], id);
                     case Header.CHANGES_PHASE -> desk.phaseChanged(id, step(words, at), words[at + 8]);
@@ -71,7 +72,21 @@ final class PairStage implements Sink {
                                 words[at + 7],
                                 words[at + 8]);
                     case Header.PULLS_LADDER ->
-                        desk.removed(ladderEvent(Event.Kind.PULLED, words, at), Removal.PROTECTION);
+                        desk.removed(ladderEvent(Event.Kind.PULLED, words, at), REMOVALS[Header.secondCode(header)]);
+                    case Header.GIVES_TERMS ->
+                        desk.gaveTerms(
+                                account,
+                                id,
+                                new OrderTerms(
+                                        Header.secondCode(header) == 0 ? null : rates(words, at), words[at + 6]));
+                    case Header.SETS_ACCOUNT ->
+                        follow(
+                                workspace.accountTerms.ofAccount(account),
+                                header,
+                                new AccountTerms.Membership(words[at + 4], words[at + 5]));
+                    case Header.SETS_CLASS -> follow(workspace.accountTerms.ofClass(id), header, rates(words, at));
+                    case Header.ENDS_LISTING -> ending(desk, (int) id, words[at + 4], words[at + 5]);
+                    case Header.LIMITS_VALUE -> workspace.valueLimits.sent(account, desk.pair, workspace.now());
                     default -> desk.turnedDown(account, id, null, 0);
                 }
             }
@@ -96,11 +111,34 @@ final class PairStage implements Sink {
     }
 
     void finish() {
-        desks.values().forEach(Desk::finish);
+        desks().forEach(Desk::finish);
     }
 
     Collection<Desk> desks() {
-        return desks.values();
+        return desks.values().stream().distinct().toList();
+    }
+
+    ValueLimits valueLimits() {
+        return workspace.valueLimits;
+    }
+
+    private static Rates rates(long[] words, int at) {
+        return new Rates(words[at + 4], words[at + 5]);
+    }
+
+    private <T> void follow(Timeline<T> setting, long header, T value) {
+        if (Header.secondCode(header) == 0) {
+            setting.asked(value, workspace.now());
+        } else {
+            setting.confirmed(workspace.now());
+        }
+    }
+
+    private void ending(Desk desk, int nextId, long basePerLot, long quotePerTickLot) {
+        desk.ending(nextId == 0 ? null : desk.named.pair.relisted(nextId, basePerLot, quotePerTickLot));
+        if (nextId != 0) {
+            desks.put(nextId, desk);
+        }
     }
 
     private Desk desk(int id) {
@@ -111,7 +149,7 @@ final class PairStage implements Sink {
                     pair == null ? new Pair(id & Pair.MAX_ID, 0, 1, 1, 1, 0, 0, 0) : pair, pair != null, workspace);
             desks.put(id, desk);
         }
-        return desk;
+        return desk.under(id);
     }
 
     private Request request(long[] words, int at) {
@@ -130,10 +168,12 @@ final class PairStage implements Sink {
         request.expiresAt = Header.optional(words, at, Header.OPTIONS + 2);
         request.validUntil = Header.optional(words, at, Header.OPTIONS + 3);
         request.sentMicros = Header.optional(words, at, Header.OPTIONS + 4);
+        request.stopPrice = request.action == Action.QUOTE ? 0 : Header.optional(words, at, Header.STOP_PRICE);
         if (request.action == Action.QUOTE) {
             readQuote(request, words, at);
         } else if (request.action == Action.PROTECT) {
             request.windowMicros = words[at + 6];
+            request.byValue = request.price != 0;
         }
         return request;
     }
@@ -177,11 +217,13 @@ final class PairStage implements Sink {
         if (Header.kind(header) == Header.RESTING) {
             event.kind = Event.Kind.RESTING;
             event.venueMicros = words[at + 7];
+            event.stopPrice = Header.optional(words, at, 8);
             return event;
         }
         boolean maker = Header.secondCode(header) == Liquidity.MAKER.ordinal();
         event.kind = maker ? Event.Kind.MAKER_FILL : Event.Kind.TAKER_FILL;
         event.venueMicros = words[at + 9];
+        event.rebate = Header.optional(words, at, Header.REBATE);
         return event.trade(words[at + 7], words[at + 8]);
     }
 

@@ -8,5 +8,8 @@ public enum Phase {
     /** A halt puts the uncross off. */
     SUSPENDED,
     /** The operator gives a reference price, and the phase stays. */
-    REFERENCE
+    REFERENCE,
+    /** The next listing begins, with the reference price on its grid. */
+    RELISTED,
+    DELISTED
 }

@@ -60,7 +60,8 @@ final class Phases {
 
     void rejectedForAuction(Request request) {
         rejectedForAuction = true;
-        if (request.action != Action.IOC && request.action != Action.FOK && request.action != Action.MARKET) {
+        if (request.stopPrice != 0
+                || (request.action != Action.IOC && request.action != Action.FOK && request.action != Action.MARKET)) {
             violation(Promise.JUSTIFIED_REJECTION, request + " was rejected by an auction, which takes its kind");
         }
     }
@@ -107,6 +108,13 @@ final class Phases {
     /** Call it once an uncross has made its trades. */
     void take(long pairSeq, PhaseStep step) {
         Phase next = step.phase();
+        if (next == Phase.RELISTED || next == Phase.DELISTED) {
+            requireTripTold();
+            phase = Phase.UNCROSS;
+            pauseEndsMicros = 0;
+            releaseTick();
+            return;
+        }
         if (next == Phase.BREAKER && phase == Phase.SUSPENDED) {
             if (step.endsAtMicros() != pauseEndsMicros || step.venueMicros() >= pauseEndsMicros) {
                 violation(Promise.BREAKER, "pair_seq " + pairSeq + " is " + step + ", but no such pause was suspended");

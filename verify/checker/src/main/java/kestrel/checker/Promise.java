@@ -12,6 +12,7 @@ public enum Promise {
     TRADING_RULES,
     AUCTIONS,
     BREAKER,
+    STOPS,
     QUOTES,
     MAKER_PROTECTION,
     FEES,

@@ -10,6 +10,10 @@ public enum QuoteOutcome {
     /** A level is below the pair's smallest value, or above its largest quantity. */
     SIZE,
     STALE,
+    /** As {@link Outcome#STALE}: its shard found it so, after funds had locked for it. */
+    LATE,
+    /** Likewise, as {@link Outcome#PAIR_ENDED}. */
+    PAIR_ENDED,
     INSUFFICIENT_FUNDS,
     /** The key's rate, or its cap on orders. */
     KEY_LIMIT

@@ -16,6 +16,7 @@ final class QuoteRules {
     private final MakerProtection protection;
     private final Pulls pulls;
     private final Phases phases;
+    private final Lineage lineage;
 
     QuoteRules(
             Pair pair,
@@ -24,7 +25,9 @@ final class QuoteRules {
             Ladders ladders,
             MakerProtection protection,
             Pulls pulls,
-            Phases phases) {
+            Phases phases,
+            Lineage lineage) {
+        this.lineage = lineage;
         this.pair = pair;
         this.book = book;
         this.workspace = workspace;
@@ -35,11 +38,11 @@ final class QuoteRules {
     }
 
     /** {@code lastPrice} is that of the pair's last trade, or zero. */
-    void run(Request request, long lastPrice) {
+    void run(Request request, long lastPrice, boolean pairHasEnded) {
         Quote quote = Objects.requireNonNull(request.quote);
         Ladder ladder = ladders.of(request.account);
         requireNotPulledBefore(request, ladder);
-        QuoteOutcome outcome = outcomeOf(request, quote, ladder);
+        QuoteOutcome outcome = outcomeOf(request, quote, pairHasEnded);
         if (outcome != request.quoteOutcome) {
             boolean ofProtection = outcome == QuoteOutcome.PROTECTION_TRIPPED
                     || request.quoteOutcome == QuoteOutcome.PROTECTION_TRIPPED;
@@ -57,7 +60,7 @@ final class QuoteRules {
             judgeLock(request, outcome, side, held[side.ordinal()], added[side.ordinal()]);
         }
         if (outcome != QuoteOutcome.TOO_LATE) {
-            ladder.highestNumber = quote.number();
+            lineage.highestQuotes.put(request.account, quote.number());
         }
         if (outcome != QuoteOutcome.TOO_LATE && outcome != QuoteOutcome.PROTECTION_TRIPPED) {
             List<Level> wanted = outcome == QuoteOutcome.APPLIED ? quote.levels() : List.of();
@@ -82,7 +85,10 @@ final class QuoteRules {
             violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no timer or later mass cancel behind it");
         }
         requireNotPulledBefore(removal, ladder);
-        Arrays.fill(ladder.lastNeed, 0);
+        // Funds hears of a listing's end only from matching.
+        if (removal.cause != Removal.PAIR_ENDED) {
+            Arrays.fill(ladder.lastNeed, 0);
+        }
         ladders.cancel(removal, ladders.removeAll(removal.account), Math.max(ladder.origin.sentTick, removal.sentTick));
     }
 
@@ -105,19 +111,21 @@ final class QuoteRules {
     }
 
     /** Of several faults it may name any, and some only the venue can see. */
-    private QuoteOutcome outcomeOf(Request request, Quote quote, Ladder ladder) {
-        if (quote.number() <= ladder.highestNumber) {
+    private QuoteOutcome outcomeOf(Request request, Quote quote, boolean pairHasEnded) {
+        long highestNumber = lineage.highestQuotes.get(request.account);
+        if (quote.number() <= highestNumber) {
             return QuoteOutcome.TOO_LATE;
         }
         boolean wellFormed = quote.isWellFormed(pair);
         boolean plausible = switch (request.quoteOutcome) {
-            case APPLIED, PROTECTION_TRIPPED -> false;
+            case APPLIED, PROTECTION_TRIPPED, PAIR_ENDED -> false;
             // The account may not exist.
-            case TOO_LATE -> quote.isPull() && ladder.highestNumber == 0;
+            case TOO_LATE -> quote.isPull() && highestNumber == 0;
             case BAD_TERMS -> !wellFormed;
             case SIZE -> quote.hasForbiddenSize(pair);
             case STALE ->
                 quote.validUntil() != 0 && (request.resultMicros == 0 || request.resultMicros > quote.validUntil());
+            case LATE -> !quote.isPull();
             case INSUFFICIENT_FUNDS -> wellFormed && !quote.isPull();
             case KEY_LIMIT -> !quote.isPull();
         };
@@ -131,8 +139,10 @@ final class QuoteRules {
             return QuoteOutcome.SIZE;
         } else if (quote.validUntil() != 0 && request.sentMicros > quote.validUntil()) {
             return QuoteOutcome.STALE;
+        } else if (protection.stops(request)) {
+            return QuoteOutcome.PROTECTION_TRIPPED;
         }
-        return protection.isTripped(request.account) ? QuoteOutcome.PROTECTION_TRIPPED : QuoteOutcome.APPLIED;
+        return pairHasEnded ? QuoteOutcome.PAIR_ENDED : QuoteOutcome.APPLIED;
     }
 
     private void judgeShortage(Request request, Quote quote, long[] held) {
@@ -147,7 +157,10 @@ final class QuoteRules {
     /** Only the increase is locked. Funds may not yet know what has left the last quote's ladder, and then locks less. */
     private void judgeLock(Request request, QuoteOutcome outcome, Side side, long held, long added) {
         long[] lastNeed = ladders.of(request.account).lastNeed;
-        boolean places = outcome == QuoteOutcome.APPLIED || outcome == QuoteOutcome.PROTECTION_TRIPPED;
+        boolean places = outcome == QuoteOutcome.APPLIED
+                || outcome == QuoteOutcome.LATE
+                || outcome == QuoteOutcome.PAIR_ENDED
+                || outcome == QuoteOutcome.PROTECTION_TRIPPED;
         long need = places ? Objects.requireNonNull(request.quote).need(pair, side) : 0;
         long least = Math.max(0, need - lastNeed[side.ordinal()]);
         long most = Math.max(0, need - held);
@@ -166,10 +179,13 @@ final class QuoteRules {
     private void replace(Request request, Ladder ladder, List<Level> wanted, long[] money, long lastPrice) {
         int[] orders = keepOrCancel(request, ladder, wanted);
         ladder.origin.set(request);
+        if (!wanted.isEmpty()) {
+            workspace.judgeTerms(pair, request);
+        }
         for (int i = 0; i < orders.length; i++) {
             Level level = wanted.get(i);
             boolean kept = orders[i] != Table.NONE;
-            Outcome leftOut = kept ? null : obstacleTo(request.account, level, lastPrice);
+            Outcome leftOut = kept ? null : obstacleTo(request, level, lastPrice);
             if (leftOut == null) {
                 // Once it is overdrawn, it pays for no level further out either.
                 money[level.side().ordinal()] -= ladders.lockOf(level);
@@ -204,9 +220,10 @@ final class QuoteRules {
         return kept;
     }
 
-    private @Nullable Outcome obstacleTo(long account, Level level, long lastPrice) {
+    private @Nullable Outcome obstacleTo(Request quote, Level level, long lastPrice) {
         Side side = level.side();
-        int opposite = phases.collects() ? book.bestOwnFor(account, side) : book.bestFor(side);
+        int opposite =
+                phases.collects() ? book.bestOwnFor(quote.account, quote.terms.firm(), side) : book.bestFor(side);
         if (opposite != Table.NONE && Book.within(side, level.price(), book.price(opposite))) {
             return phases.collects() ? Outcome.SELF_TRADE : Outcome.WOULD_CROSS;
         }

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,9 @@ final class Reconciliation implements FinalState {
     private final Violations violations;
     private final List<AccountStage> accountStages;
     private final Int2ObjectHashMap<Desk> desks = new Int2ObjectHashMap<>();
+    /** By each id of a pair, its first. */
+    private final Map<Integer, Integer> origins = new HashMap<>();
+
     private final Int2ObjectHashMap<TradeDigest> ledger = new Int2ObjectHashMap<>();
     private final Long2LongCounterMap lastTradeSeqs = new Long2LongCounterMap(0);
     private final Long2LongCounterMap listedTotals = new Long2LongCounterMap(0);
@@ -22,13 +26,15 @@ final class Reconciliation implements FinalState {
     Reconciliation(Violations violations, List<PairStage> pairStages, List<AccountStage> accountStages) {
         this.violations = violations;
         this.accountStages = accountStages;
+        ValueLimits.judge(pairStages.stream().map(PairStage::valueLimits).toList(), violations);
         Balances fees = balancesOf(AccountStage.FEE_ACCOUNT);
         for (PairStage stage : pairStages) {
             for (Desk desk : stage.desks()) {
                 if (desk.requestsRun > 0) {
                     desks.put(desk.pair.id(), desk);
-                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.baseAsset(), desk.rules.baseFees);
-                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.quoteAsset(), desk.rules.quoteFees);
+                    desk.listings.keySet().forEach(id -> origins.put(id, desk.pair.id()));
+                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.baseAsset(), desk.lineage.baseFees);
+                    fees.credit(AccountStage.FEE_ACCOUNT, desk.pair.quoteAsset(), desk.lineage.quoteFees);
                 }
             }
         }
@@ -44,7 +50,7 @@ final class Reconciliation implements FinalState {
 
     @Override
     public void openOrder(long account, long id, int pair, Side side, long price, long quantity) {
-        Desk desk = desks.get(pair);
+        Desk desk = desks.get(origins.getOrDefault(pair, pair));
         int order = desk == null ? Table.NONE : desk.rules.book.find(account, id);
         if (desk == null || order == Table.NONE) {
             violations.add(
@@ -64,12 +70,29 @@ final class Reconciliation implements FinalState {
 
     @Override
     public void openLevel(long account, long id, int pair, Level level) {
-        Desk desk = desks.get(pair);
+        Desk desk = desks.get(origins.getOrDefault(pair, pair));
         if (desk == null || !desk.rules.ladders.crossOff(account, id, level)) {
             violations.add(
                     Promise.FINAL_ORDERS,
                     "pair " + pair + ": account " + account + " quote " + id + " is listed with " + level
                             + ", which is not open");
+        }
+    }
+
+    @Override
+    public void openStop(long account, long id, int pair, Level terms, long stopPrice) {
+        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        Stop stop = desk == null ? null : desk.rules.stops.find(account, id);
+        if (desk != null
+                && stop != null
+                && stop.stopPrice == stopPrice
+                && terms.equals(new Level(stop.side, stop.price, stop.quantity))) {
+            desk.rules.stops.remove(stop);
+        } else {
+            violations.add(
+                    Promise.FINAL_ORDERS,
+                    "pair " + pair + ": account " + account + " stop " + id + " is listed with " + terms + " from "
+                            + stopPrice + ", which is not open");
         }
     }
 
@@ -85,13 +108,14 @@ final class Reconciliation implements FinalState {
             long quantity,
             long makerFee,
             long takerFee) {
-        long last = lastTradeSeqs.get(pair);
+        int origin = origins.getOrDefault(pair, pair);
+        long last = lastTradeSeqs.get(origin);
         if (tradeSeq != last + 1) {
             violations.add(
                     Promise.SETTLED_ONCE, "pair " + pair + ": the ledger has trade_seq " + tradeSeq + " after " + last);
         }
-        lastTradeSeqs.put(pair, tradeSeq);
-        ledgerOf(pair).add(makerAccount, makerOrder, takerAccount, takerOrder, price, quantity, makerFee, takerFee);
+        lastTradeSeqs.put(origin, tradeSeq);
+        ledgerOf(origin).add(makerAccount, makerOrder, takerAccount, takerOrder, price, quantity, makerFee, takerFee);
     }
 
     @Override
@@ -99,6 +123,7 @@ final class Reconciliation implements FinalState {
         for (Desk desk : desks.values()) {
             desk.rules.book.forEach(
                     order -> violations.add(Promise.FINAL_ORDERS, describe(desk, order) + " is not listed"));
+            desk.rules.stops.all().forEach(stop -> violations.add(Promise.FINAL_ORDERS, stop + " is not listed"));
             ledgerOf(desk.pair.id());
         }
         ledger.forEachInt(this::compareTrades);
@@ -124,7 +149,7 @@ final class Reconciliation implements FinalState {
         return violations.verdict(
                 desks.values().stream().mapToLong(desk -> desk.requestsRun).sum(),
                 desks.values().stream()
-                        .mapToLong(desk -> desk.rules.trades.count())
+                        .mapToLong(desk -> desk.lineage.trades.count())
                         .sum(),
                 accountStages.stream().mapToLong(stage -> stage.reads).sum(),
                 accountStages.stream().mapToLong(stage -> stage.inconclusive).sum());
@@ -145,8 +170,8 @@ final class Reconciliation implements FinalState {
     }
 
     private void compareTrades(int pair, TradeDigest settled) {
-        Desk desk = desks.get(pair);
-        TradeDigest traded = desk == null ? new TradeDigest() : desk.rules.trades;
+        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        TradeDigest traded = desk == null ? new TradeDigest() : desk.lineage.trades;
         if (settled.count() != traded.count()) {
             violations.add(
                     Promise.SETTLED_ONCE,

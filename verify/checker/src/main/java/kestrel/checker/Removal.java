@@ -5,5 +5,7 @@ public enum Removal {
     MASS_CANCEL,
     TIMER,
     EXPIRY,
-    PROTECTION
+    PROTECTION,
+    VALUE_LIMIT,
+    PAIR_ENDED
 }

@@ -1,5 +1,6 @@
 package kestrel.checker;
 
+import java.util.Objects;
 import kestrel.checker.accounts.Effect;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,22 @@ final class Reports {
     Event nextReported(long account) {
         Event last = queues.get(account);
         return last != null && last.reported ? last.next : null;
+    }
+
+    /** Given that the account's next report is a level's fill: whether the same request goes on to meet another of its levels. */
+    boolean meetsMoreLevels(long account) {
+        Event last = queues.get(account);
+        if (last == null) {
+            return false;
+        }
+        boolean meets = false;
+        for (Event event = last.next; !event.equals(last); ) {
+            event = event.next;
+            meets |= event.pairSeq == last.next.pairSeq
+                    && event.level != 0
+                    && (event.kind != Event.Kind.DONE || event.outcome != Outcome.FILLED);
+        }
+        return meets;
     }
 
     /** Whether the reports that the book has not reached yet leave this order open. */
@@ -115,7 +132,10 @@ final class Reports {
 
     private void compare(Event reported, Event expected) {
         boolean sameTerms = reported.sameTerms(expected);
-        if (!sameTerms || reported.tradeSeq != expected.tradeSeq || reported.fee != expected.fee) {
+        if (!sameTerms
+                || reported.tradeSeq != expected.tradeSeq
+                || reported.fee != expected.fee
+                || reported.rebate != expected.rebate) {
             Promise promise = reported.tradeSeq != expected.tradeSeq ? Promise.TRADE_SEQUENCE : Promise.FEES;
             workspace.violation(
                     sameTerms ? promise : unlessTurnedDown(reported, Promise.TRADING_RULES),
@@ -156,8 +176,9 @@ final class Reports {
         if (expected.passive) {
             Effect effect = workspace.effect.reset(expected.account, expected.tick, toldTick, toldTick);
             effect.on(pair, expected.pairSeq, expected.side);
-            effect.trade(pair, expected.price, expected.quantity, expected.fee);
+            effect.trade(Objects.requireNonNull(expected.terms), expected.price, expected.quantity, expected.fee);
             effect.released = expected.saved;
+            effect.rebate(expected.rebate);
             effect.closedId = expected.closes ? expected.id : 0;
             workspace.emit(effect);
             workspace.release(expected.tick);

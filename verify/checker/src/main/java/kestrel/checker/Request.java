@@ -10,6 +10,9 @@ final class Request {
         SEQUENCED
     }
 
+    /** The id of its pair as it was sent, and then as its first event has it. */
+    int listing;
+
     long account;
     long id;
     Action action = Action.GTC;
@@ -18,11 +21,13 @@ final class Request {
     long quantity;
     long target;
     long maxSpend;
+    long stopPrice;
     boolean once;
     boolean isRetry;
     SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
     long expiresAt;
     long validUntil;
+    OrderTerms terms = OrderTerms.NONE;
 
     /** Of a {@link Action#QUOTE}. */
     @Nullable
@@ -30,6 +35,8 @@ final class Request {
 
     /** Of a {@link Action#PROTECT}. */
     long windowMicros;
+
+    boolean byValue;
 
     /** How either of those ended, and what a quote locked for its asks. */
     QuoteOutcome quoteOutcome = QuoteOutcome.APPLIED;
@@ -56,6 +63,10 @@ final class Request {
 
     /** Whether an order's first event ended it as expired. */
     boolean expiredAtOnce;
+
+    boolean staleAtOnce;
+    /** Whether its last event, after fills, says so. */
+    boolean endsAtCollar;
 
     State state = State.SENT;
     long locked;
@@ -85,7 +96,7 @@ final class Request {
         String terms = switch (action) {
             case CANCEL -> "cancel of " + target;
             case REPLACE -> "replace of " + target + " by " + quantity + " at " + price;
-            case MASS_CANCEL, TIMER -> action.toString();
+            case MASS_CANCEL, TIMER, ENTRY -> action.toString();
             case REMOVAL -> "removal of " + target + " for " + cause;
             case QUOTE -> String.valueOf(quote);
             case PROTECT -> "protection of " + quantity + " in " + windowMicros + " us";
@@ -93,6 +104,7 @@ final class Request {
             case MARKET -> "MARKET " + side + " " + quantity;
             default -> action + " " + side + " " + quantity + " at " + price;
         };
-        return "account " + account + " request " + id + " (" + terms + ")";
+        return "account " + account + " request " + id + " (" + terms + (stopPrice == 0 ? "" : ", from " + stopPrice)
+                + ")";
     }
 }

@@ -2,18 +2,23 @@ package kestrel.checker;
 
 import kestrel.checker.accounts.Effect;
 
-/** The trading rules for one pair: runs an accepted request, and says what must be reported and moved. */
+/** The trading rules for one listing of a pair: runs an accepted request, and says what must be reported and moved. */
 final class Rules {
     private static final long NO_FILL = -1;
 
     final Book book = new Book();
-    final TradeDigest trades = new TradeDigest();
-    final Ladders ladders;
-    final QuoteRules quotes;
-    long baseFees;
-    long quoteFees;
 
-    private final Pair pair;
+    final Ladders ladders;
+    final Stops stops;
+    final QuoteRules quotes;
+    final Pair pair;
+    /** When an operator asked for this listing's end, or zero. The sweep waits there, since its orders may go at any moment. */
+    long endAskedTick;
+
+    private boolean hasEnded;
+    private final Lineage lineage;
+    private final TradeDigest trades;
+    private final Rates pairRates;
     private final Workspace workspace;
     private final Reports reports;
     private final Pulls pulls;
@@ -28,44 +33,96 @@ final class Rules {
 
     private long lastPrice;
 
-    Rules(Pair pair, Workspace workspace, Reports reports, Pulls pulls, Phases phases) {
+    /** What better prices have given back to the stop that is entering. */
+    private long savedByEntry;
+
+    private boolean followsUncross;
+
+    Rules(Pair pair, Workspace workspace, Reports reports, Pulls pulls, Phases phases, Lineage lineage) {
+        this.lineage = lineage;
+        trades = lineage.trades;
         this.phases = phases;
         recent = phases.recent;
         this.pulls = pulls;
         this.pair = pair;
+        pairRates = Rates.of(pair);
         this.workspace = workspace;
         this.reports = reports;
-        ladders = new Ladders(pair, book, workspace, reports);
-        protection = new MakerProtection(pair, workspace, ladders);
-        quotes = new QuoteRules(pair, book, workspace, ladders, protection, pulls, phases);
+        stops = new Stops(pair, workspace);
+        ladders = new Ladders(pair, book, workspace, reports, lineage);
+        protection = new MakerProtection(pair, workspace, ladders, reports, lineage);
+        quotes = new QuoteRules(pair, book, workspace, ladders, protection, pulls, phases, lineage);
     }
 
     void change(Request change, PhaseStep step) {
         if (step.phase() != Phase.BREAKER) {
+            requireStopsEntered();
             protection.requireAllTold();
         }
         if (step.phase() == Phase.UNCROSS) {
             uncross(change, step);
+            followsUncross = true;
         } else if (step.phase() == Phase.REFERENCE) {
             recent.refer(step.price());
         }
         phases.take(change.pairSeq, step);
     }
 
+    /** Follows the step that ends the listing. One that is delisted forgets its prices. */
+    void endListing(Request change, boolean keepsPrices) {
+        if (hasEnded && keepsPrices) {
+            return;
+        }
+        if (endAskedTick == 0 || hasEnded) {
+            violation(Promise.TRADING_RULES, change, "is not what an operator asked for");
+            return;
+        }
+        if (book.bestFor(Side.BUY) != Table.NONE
+                || book.bestFor(Side.SELL) != Table.NONE
+                || !stops.all().isEmpty()) {
+            violation(Promise.TRADING_RULES, change, "leaves orders of the old listing open");
+        }
+        hasEnded = true;
+        workspace.release(endAskedTick);
+        recent.startAfresh();
+        if (!keepsPrices) {
+            lastPrice = 0;
+            recent.refer(0);
+        }
+    }
+
+    void takePricesOver(Rules earlier, Request change, PhaseStep step) {
+        lastPrice = pair.ticksOf(earlier.pair, earlier.lastPrice);
+        recent.refer(pair.ticksOf(earlier.pair, recent.reference()));
+        if (step.price() != recent.reference()) {
+            violation(Promise.TRADING_RULES, change, "where the reference is " + recent.reference());
+        }
+    }
+
     void run(Request request) {
         if (request.action == Action.REMOVAL && request.cause == Removal.PROTECTION) {
             protection.told(request);
+        } else if (request.action == Action.REMOVAL && request.cause == Removal.VALUE_LIMIT) {
+            protection.toldByValue(request);
         } else {
             protection.requireAllTold();
-            phases.before(request);
+            if (!hasEnded) {
+                phases.before(request);
+            }
+            if (request.action != Action.ENTRY
+                    && !(request.action == Action.REMOVAL && request.cause == Removal.EXPIRY)) {
+                requireStopsEntered();
+                followsUncross = false;
+            }
             switch (request.action) {
                 case REMOVAL -> remove(request);
-                case QUOTE -> quotes.run(request, lastPrice);
+                case ENTRY -> enter(request);
+                case QUOTE -> quotes.run(request, lastPrice, hasEnded);
                 case PROTECT -> protection.protect(request);
                 default -> runOrder(request);
             }
         }
-        if (request.action != Action.REMOVAL) {
+        if (request.action != Action.REMOVAL && !hasEnded) {
             phases.after(request);
         }
         reports.ranUpTo(request.account, request.pairSeq);
@@ -103,6 +160,8 @@ final class Rules {
 
     void finish() {
         protection.finish();
+        requireStopsEntered();
+        stops.all().forEach(stop -> pulls.checkStillOpen(stop.account, stop.id, stop.origin.lastSend, Long.MAX_VALUE));
         book.forEach(order -> {
             pulls.checkStillOpen(book.account(order), book.id(order), book.lastSend(order), Long.MAX_VALUE);
             if (book.expiresAt(order) != 0) {
@@ -112,26 +171,41 @@ final class Rules {
     }
 
     private void remove(Request removal) {
+        if (removal.cause == Removal.PAIR_ENDED) {
+            removal.lastSend = endAskedTick == 0 ? -1 : Long.MAX_VALUE;
+        }
         if (removal.removesLadder) {
             quotes.remove(removal);
             return;
         }
         int order = book.find(removal.account, removal.target);
-        if (order == Table.NONE) {
+        Stop stop = stops.find(removal.account, removal.target);
+        if (stop != null) {
+            origin.set(stop.origin);
+        } else if (order != Table.NONE) {
+            book.readOrigin(order, origin);
+        } else {
             violation(Promise.ONE_OUTCOME, removal, "ended an order that was not open");
             return;
         }
         boolean expiry = removal.cause == Removal.EXPIRY;
-        if (expiry ? book.expiresAt(order) == 0 : book.firstSend(order) > removal.lastSend) {
+        if (expiry ? origin.expiresAt == 0 : origin.firstSend > removal.lastSend) {
             violation(Promise.REMOVAL_HAS_CAUSE, removal, "has no expiry time, timer or later mass cancel behind it");
         } else if (expiry) {
-            checkNotEarly(removal, removal.resultMicros, book.expiresAt(order));
+            checkNotEarly(removal, removal.resultMicros, origin.expiresAt);
         } else {
-            pulls.checkStillOpen(removal.account, removal.target, book.lastSend(order), removal.sentTick);
+            pulls.checkStillOpen(removal.account, removal.target, origin.lastSend, removal.sentTick);
         }
-        long possibleTick = expiry ? book.sentTick(order) : Math.max(book.sentTick(order), removal.sentTick);
+        long possibleTick = expiry ? origin.sentTick : Math.max(origin.sentTick, removal.sentTick);
         effect.reset(removal.account, possibleTick, removal.resultTick, removal.resultTick);
-        takeOff(removal, order, effect, expiry ? Outcome.EXPIRED : Outcome.CANCELLED);
+        Outcome outcome = expiry ? Outcome.EXPIRED : Outcome.CANCELLED;
+        if (stop == null) {
+            takeOff(removal, order, effect, outcome);
+        } else {
+            effect.on(pair, removal.pairSeq, stop.side);
+            endStop(removal, stop, outcome);
+            workspace.emit(effect);
+        }
     }
 
     /** Ends a resting order with an effect of its own. */
@@ -211,8 +285,15 @@ final class Rules {
         effect.locked = lock == 0 ? Math.max(0, order.locked) : lock;
         effect.isOrder = true;
         origin.set(order);
+        workspace.judgeTerms(pair, order);
         if (expiresOnArrival(order)) {
             endAtExpiry(order, order.id, order.action, effect.locked, Outcome.EXPIRED);
+        } else if (hasEnded) {
+            end(order, order.id, effect.locked, Outcome.PAIR_ENDED);
+        } else if (order.staleAtOnce) {
+            end(order, order.id, effect.locked, Outcome.STALE);
+        } else if (order.stopPrice != 0) {
+            placeStop(order, lock);
         } else {
             effect.rests = execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
         }
@@ -223,6 +304,10 @@ final class Rules {
         if (request.locked < 0 || (request.action == Action.CANCEL && request.locked != 0)) {
             violation(Promise.LOCKS, request, "locked " + request.locked);
             effect.locked = 0;
+        }
+        Stop stop = stops.find(request.account, request.target);
+        if (stop != null) {
+            return amendStop(request, stop);
         }
         if (order == Table.NONE) {
             // The target is gone, and with it the knowledge of which asset the replace locked for a moment.
@@ -249,14 +334,15 @@ final class Rules {
         Side side = effect.side;
         long whole = Money.lock(pair, side, request.price, request.quantity);
         effect.released = effect.locked;
+        if (request.stopPrice != 0) {
+            book.touch(order);
+            return Outcome.WRONG_TYPE;
+        }
         if (request.price <= 0 || whole <= 0) {
             violation(Promise.TRADING_RULES, request, "was accepted with terms that are not positive or overflow");
             return request.outcome;
         }
-        if (book.touched(order) ? effect.locked > whole : effect.locked != Math.max(0, whole - held)) {
-            violation(
-                    Promise.LOCKS, request, "locked " + effect.locked + " to go from " + held + " to at most " + whole);
-        }
+        judgeLock(request, book.touched(order), held, whole);
         book.touch(order);
         long open = request.quantity - (book.total(order) - book.open(order));
         if (open <= 0) {
@@ -264,6 +350,10 @@ final class Rules {
         }
         long needed = Money.lock(pair, side, request.price, open);
         boolean crosses = book.postOnly(order) && !phases.collects() && crosses(side, request.price);
+        boolean shrinks = request.price == book.price(order) && request.quantity <= book.total(order);
+        if (!shrinks && request.outcome == Outcome.STALE) {
+            return Outcome.STALE;
+        }
         // Either reason is accepted when both hold.
         if (needed - held > effect.locked && !(crosses && request.outcome == Outcome.WOULD_CROSS)) {
             return Outcome.SHORT_LOCK;
@@ -271,7 +361,7 @@ final class Rules {
         if (crosses) {
             return Outcome.WOULD_CROSS;
         }
-        if (request.price == book.price(order) && request.quantity <= book.total(order)) {
+        if (shrinks) {
             book.resize(order, request.quantity, open);
             effect.released = held + effect.locked - needed;
             resting(request, request.target, open);
@@ -287,6 +377,133 @@ final class Rules {
             book.resize(moved, request.quantity, book.open(moved));
         }
         return Outcome.APPLIED;
+    }
+
+    private void judgeLock(Request replace, boolean touched, long held, long whole) {
+        if (touched ? effect.locked > whole : effect.locked != Math.max(0, whole - held)) {
+            violation(
+                    Promise.LOCKS, replace, "locked " + effect.locked + " to go from " + held + " to at most " + whole);
+        }
+    }
+
+    private void placeStop(Request order, long lock) {
+        if (order.stopPrice < 0 || lock == 0) {
+            violation(
+                    Promise.STOPS, order, "was accepted with a stop price that is not positive, or with no max_spend");
+        }
+        if (Stops.isReached(order.side, order.stopPrice, lastPrice)) {
+            end(order, order.id, effect.locked, Outcome.WOULD_TRIGGER);
+        } else {
+            Stop stop = new Stop(order);
+            stops.add(stop);
+            effect.rests = true;
+            waiting(order, stop);
+        }
+    }
+
+    private Outcome amendStop(Request request, Stop stop) {
+        meet(request, stop);
+        effect.on(pair, request.pairSeq, stop.side);
+        if (request.action == Action.REPLACE) {
+            return replaceStop(request, stop);
+        }
+        endStop(request, stop, Outcome.CANCELLED);
+        return Outcome.APPLIED;
+    }
+
+    private Outcome replaceStop(Request request, Stop stop) {
+        boolean touched = stop.touched;
+        stop.touched = true;
+        effect.released = effect.locked;
+        if ((stop.action == Action.MARKET) != (request.price == 0)) {
+            return Outcome.WRONG_TYPE;
+        }
+        long held = stop.lock(pair);
+        long needed = stop.lock(pair, request.price, request.quantity);
+        long stopPrice = request.stopPrice == 0 ? stop.stopPrice : request.stopPrice;
+        if (request.price < 0 || request.quantity <= 0 || stopPrice < 0 || needed <= 0) {
+            violation(Promise.TRADING_RULES, request, "was accepted with terms that are not positive or overflow");
+            return request.outcome;
+        }
+        judgeLock(request, touched, held, needed);
+        if (request.price != stop.price || stopPrice != stop.stopPrice || request.quantity > stop.quantity) {
+            if (request.outcome == Outcome.STALE) {
+                return Outcome.STALE;
+            } else if (needed - held > effect.locked) {
+                return Outcome.SHORT_LOCK;
+            } else if (Stops.isReached(stop.side, stopPrice, lastPrice)) {
+                return Outcome.WOULD_TRIGGER;
+            }
+            stops.remove(stop);
+            stop.stopPrice = stopPrice;
+            stops.add(stop);
+        }
+        stop.price = request.price;
+        stop.quantity = request.quantity;
+        effect.released = held + effect.locked - needed;
+        waiting(request, stop);
+        return Outcome.APPLIED;
+    }
+
+    private void endStop(Request cause, Stop stop, Outcome outcome) {
+        stops.remove(stop);
+        effect.released = stop.lock(pair) + effect.locked;
+        effect.closedId = stop.id;
+        done(cause, stop.account, stop.id, outcome);
+    }
+
+    private void enter(Request entry) {
+        Stop stop = stops.find(entry.account, entry.id);
+        if (stop == null || !stops.isNext(stop) || phases.collects()) {
+            violation(Promise.STOPS, entry, "is not the next stop that trades have triggered, or the pair collects");
+            return;
+        }
+        stops.remove(stop);
+        entry.sentTick = stop.possibleTick;
+        entry.acceptedTick = entry.resultTick;
+        entry.sentMicros = stop.possibleMicros;
+        entry.price = stop.price;
+        meet(entry, stop);
+        origin.set(stop.origin);
+        effect.reset(entry.account, entry.sentTick, entry.resultTick, entry.resultTick);
+        effect.on(pair, entry.pairSeq, stop.side);
+        savedByEntry = 0;
+        // A cascade may last past the expiry time of a stop that it has triggered.
+        boolean expires = entry.venueMicros >= origin.expiresAt
+                && endsByExpiry(entry, stop.id, origin.expiresAt, Outcome.EXPIRED);
+        // Only an uncross can trigger a stop in a pair that takes no other orders than post-only ones.
+        boolean shutOut = followsUncross && entry.staleAtOnce && stop.action != Action.POST_ONLY;
+        int order = expires || shutOut
+                ? end(entry, stop.id, stop.lock(pair), expires ? Outcome.EXPIRED : Outcome.STALE)
+                : execute(entry, stop.id, stop.action, stop.quantity, stop.lock(pair));
+        if (order == Table.NONE) {
+            effect.closedId = stop.id;
+        } else if (stop.touched) {
+            book.touch(order);
+        }
+        // Each fill has moved its own money, as a maker's does, since no read waits for the last.
+        effect.released -= savedByEntry;
+        effect.paid = 0;
+        effect.received = 0;
+        workspace.emit(effect);
+        protection.pullDue(entry);
+    }
+
+    private void requireStopsEntered() {
+        if (!phases.collects()) {
+            stops.requireAllEntered();
+        }
+    }
+
+    private void meet(Request request, Stop stop) {
+        pulls.checkStillOpen(stop.account, stop.id, stop.origin.lastSend, request.sentTick);
+        checkNotLate(request, stop.id, stop.origin.expiresAt);
+    }
+
+    private void waiting(Request request, Stop stop) {
+        Event waiting = event(Event.Kind.RESTING, request, stop.account, stop.id);
+        waiting.stopPrice = stop.stopPrice;
+        reports.expected(waiting.terms(stop.side, stop.price, stop.quantity));
     }
 
     /** Matches an order that holds {@code held} units, and returns its row if it comes to rest. */
@@ -318,7 +535,7 @@ final class Rules {
                     side,
                     furthest,
                     quantity,
-                    origin.selfTrade == SelfTrade.CANCEL_MAKER,
+                    origin,
                     pieceOf(request),
                     (price, sweptFrom) -> recent.allow(price, sweptFrom, request.venueMicros));
             if (outcome != Outcome.FILLED) {
@@ -344,13 +561,14 @@ final class Rules {
             if (later && met % workspace.piece == 0 && endsByExpiry(request, id, origin.expiresAt, Outcome.EXPIRED)) {
                 return endAtExpiry(request, id, action, held, Outcome.EXPIRED);
             }
-            if (!work.allows(book.account(maker) == request.account)) {
+            boolean own = book.isOwn(maker, request.account, origin.terms.firm());
+            if (!work.allows(own)) {
                 return end(request, id, held, Outcome.WORK_LIMIT);
             }
             if (later && endsByExpiry(request, id, book.expiresAt(maker), Outcome.WORK_LIMIT)) {
                 return endAtExpiry(request, id, action, held, Outcome.WORK_LIMIT);
             }
-            if (book.account(maker) != request.account) {
+            if (!own) {
                 long micros = timeOfNextFill(request, maker);
                 if (micros == NO_FILL) {
                     phases.trip(book.price(maker));
@@ -361,9 +579,16 @@ final class Rules {
                 if (!recent.allow(book.price(maker), 0, micros)) {
                     violation(Promise.BREAKER, request, "traded at " + book.price(maker) + ", beyond the breaker");
                 }
-                traded(book.price(maker), micros);
+                traded(request, book.price(maker), micros);
                 trade(request, id, maker, lots, micros);
                 if (action != Action.FOK) {
+                    if (protection.isDueByValue()) {
+                        protection.spareIfTheyStop(
+                                request,
+                                side,
+                                price -> !recent.allow(price, 0, micros),
+                                price -> pair.guards().isOutsideCollar(side, price, lastBefore));
+                    }
                     protection.pullDue(request);
                 }
                 open -= lots;
@@ -388,9 +613,10 @@ final class Rules {
         if (endsByExpiry(request, id, origin.expiresAt, Outcome.EXPIRED)) {
             return end(request, id, held, Outcome.EXPIRED);
         }
-        for (int own = book.bestOwnFor(request.account, effect.side);
+        long firm = origin.terms.firm();
+        for (int own = book.bestOwnFor(request.account, firm, effect.side);
                 own != Table.NONE && Book.within(effect.side, request.price, book.price(own));
-                own = book.bestOwnFor(request.account, effect.side)) {
+                own = book.bestOwnFor(request.account, firm, effect.side)) {
             meet(request, own);
             if (!work.allows(true) || endsByExpiry(request, id, book.expiresAt(own), Outcome.WORK_LIMIT)) {
                 return end(request, id, held, Outcome.WORK_LIMIT);
@@ -405,8 +631,11 @@ final class Rules {
     /** Applies the self-trade rule to a resting order, and returns whether the taker goes on. */
     private boolean passesOwn(Request request, int own) {
         if (origin.selfTrade != SelfTrade.CANCEL_TAKER) {
-            Effect release =
-                    workspace.effect.reset(request.account, request.sentTick, request.acceptedTick, request.resultTick);
+            // A read of another of the firm's accounts does not wait for a request in pieces.
+            Effect release = book.account(own) == request.account
+                    ? workspace.effect.reset(
+                            request.account, request.sentTick, request.acceptedTick, request.resultTick)
+                    : workspace.effect.reset(book.account(own), request.sentTick, workspace.now(), workspace.now());
             takeOff(request, own, release, Outcome.SELF_TRADE);
         }
         return origin.selfTrade == SelfTrade.CANCEL_MAKER;
@@ -453,13 +682,33 @@ final class Rules {
 
     private void trade(Request request, long takerId, int maker, long lots, long venueMicros) {
         long price = book.price(maker);
-        long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
-        long takerFee = fee(effect.side, price, lots, pair.takerFeeBps());
-        trades.add(book.account(maker), book.id(maker), request.account, takerId, price, lots, makerFee, takerFee);
+        long makerFee = fee(book.side(maker), price, lots, makerRate(maker));
+        long takerFee =
+                fee(effect.side, price, lots, origin.terms.ratesOr(pairRates).taker());
+        long rebate = Money.rebate(Money.received(pair, effect.side, price, lots), makerRate(maker), takerFee);
+        collect(effect.side, -rebate);
+        trades.add(
+                book.account(maker),
+                book.id(maker),
+                request.account,
+                takerId,
+                price,
+                lots,
+                makerFee - rebate,
+                takerFee);
         effect.trade(pair, price, lots, takerFee);
         Event takerFill = event(Event.Kind.TAKER_FILL, request, request.account, takerId);
+        if (request.action == Action.ENTRY) {
+            takerFill.passive = true;
+            takerFill.terms = pair;
+            takerFill.closes = false;
+            takerFill.venueMicros = 0;
+            takerFill.saved =
+                    effect.side == Side.BUY && request.price != 0 ? Money.quote(pair, request.price - price, lots) : 0;
+            savedByEntry += takerFill.saved;
+        }
         reports.expected(takerFill.terms(effect.side, price, lots).trade(trades.count(), takerFee));
-        fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee, venueMicros);
+        fillResting(request, maker, Event.Kind.MAKER_FILL, price, lots, makerFee - rebate, venueMicros);
     }
 
     private void uncross(Request change, PhaseStep told) {
@@ -481,8 +730,8 @@ final class Rules {
             meet(change, maker);
             meet(change, taker);
             long lots = Math.min(book.open(bid), book.open(ask));
-            long makerFee = fee(book.side(maker), price, lots, pair.makerFeeBps());
-            long takerFee = fee(book.side(taker), price, lots, pair.makerFeeBps());
+            long makerFee = fee(book.side(maker), price, lots, makerRate(maker));
+            long takerFee = fee(book.side(taker), price, lots, makerRate(taker));
             trades.add(
                     book.account(maker),
                     book.id(maker),
@@ -492,7 +741,7 @@ final class Rules {
                     lots,
                     makerFee,
                     takerFee);
-            traded(price, change.venueMicros);
+            traded(change, price, change.venueMicros);
             fillResting(change, taker, Event.Kind.TAKER_FILL, price, lots, takerFee, change.venueMicros);
             fillResting(change, maker, Event.Kind.MAKER_FILL, price, lots, makerFee, change.venueMicros);
             left -= lots;
@@ -510,32 +759,43 @@ final class Rules {
         return next != null && hasBreaker ? NO_FILL : request.venueMicros;
     }
 
-    private void traded(long price, long venueMicros) {
+    private void traded(Request cause, long price, long venueMicros) {
+        stops.traded(price, cause);
         lastPrice = price;
         phases.traded(price, venueMicros);
     }
 
+    private long makerRate(int order) {
+        return book.terms(order).ratesOr(pairRates).maker();
+    }
+
     /** Collects one side's fee. */
-    private long fee(Side side, long price, long lots, int bps) {
-        long fee = Money.fee(Money.received(pair, side, price, lots), bps);
-        baseFees += side == Side.BUY ? fee : 0;
-        quoteFees += side == Side.BUY ? 0 : fee;
+    private long fee(Side side, long price, long lots, long rate) {
+        return collect(side, Money.fee(Money.received(pair, side, price, lots), rate));
+    }
+
+    private long collect(Side side, long fee) {
+        lineage.baseFees += side == Side.BUY ? fee : 0;
+        lineage.quoteFees += side == Side.BUY ? 0 : fee;
         return fee;
     }
 
+    /** A negative fee is a rebate. */
     private void fillResting(
             Request cause, int order, Event.Kind kind, long price, long lots, long fee, long venueMicros) {
         if (book.isLevel(order)) {
-            protection.levelFilled(book.account(order), lots, venueMicros);
+            protection.levelFilled(cause, book.account(order), price, lots, venueMicros);
         }
         Side side = book.side(order);
         boolean closes = lots == book.open(order);
         Event fill = eventOfResting(kind, cause, order);
+        fill.terms = pair;
         fill.passive = true;
         fill.closes = closes && !book.isLevel(order);
         fill.venueMicros = cause.step == null ? 0 : cause.venueMicros;
         fill.saved = Money.lock(pair, side, book.price(order), lots) - Money.lock(pair, side, price, lots);
-        reports.expected(fill.terms(side, price, lots).trade(trades.count(), fee));
+        fill.rebate = Math.max(0, -fee);
+        reports.expected(fill.terms(side, price, lots).trade(trades.count(), Math.max(0, fee)));
         if (closes) {
             endResting(cause, order, Outcome.FILLED);
         } else {

@@ -13,6 +13,8 @@ final class Workspace {
     final Pool<Event> events = new Pool<>(Event::new);
     final Pool<Request> requests = new Pool<>(Request::new);
     final Effect effect = new Effect();
+    final AccountTerms accountTerms = new AccountTerms();
+    final ValueLimits valueLimits = new ValueLimits();
 
     /** See {@link Work#PIECE}. */
     final int piece;
@@ -88,6 +90,15 @@ final class Workspace {
 
     void forward(long[] record, int at) {
         accountStages[AccountStage.indexOf(record[at + Header.ACCOUNT], accountStages.length)].accept(record, at);
+    }
+
+    void judgeTerms(Pair pair, Request order) {
+        if (!accountTerms.allow(order)) {
+            violation(
+                    Promise.FEES,
+                    pair.id(),
+                    order + " was accepted with " + order.terms + ", which its account did not have then");
+        }
     }
 
     void turnDown(long account, long id) {

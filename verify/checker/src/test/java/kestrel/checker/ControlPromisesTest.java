@@ -49,6 +49,9 @@ class ControlPromisesTest {
             removed 1 6 0 7 CANCELLED TIMER
             lapsed 1 0
             stopped 1 0
+            limit 1 7 0 BUY GTC 80 1
+            accepted 1 7 0 0 800
+            done 1 7 0 8 STALE
             read late
             answer late 1 0 10000 10000 0 1 1000 1000 0
             """;
@@ -96,7 +99,7 @@ class ControlPromisesTest {
         Verdict verdict = Script.check(HISTORY);
         assertThat(verdict.examples()).isEmpty();
         assertThat(List.of(verdict.requests(), verdict.reads(), verdict.inconclusive()))
-                .containsExactly(4L, 2L, 0L);
+                .containsExactly(5L, 2L, 0L);
     }
 
     @Test

@@ -189,7 +189,8 @@ class PromisesTest {
                                 faults(),
                                 ControlPromisesTest.faults(),
                                 AuctionPromisesTest.faults(),
-                                QuotePromisesTest.faults())
+                                QuotePromisesTest.faults(),
+                                StopPromisesTest.faults())
                         .flatMap(faults -> faults)
                         .map(Fault::promise)
                         .distinct())

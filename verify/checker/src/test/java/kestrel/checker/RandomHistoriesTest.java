@@ -41,12 +41,20 @@ class RandomHistoriesTest {
                         .flatMap(seed -> RandomRun.history(seed, 1_000).stream())
                         .toList());
 
-        // These histories have no giant requests and no auctions, which have tests of their own.
+        // These histories have no giant requests, auctions, stops, relistings or late orders, which have tests of their
+        // own.
         assertThat(text)
-                .contains(
-                        EnumSet.complementOf(EnumSet.of(Outcome.WORK_LIMIT, Outcome.BREAKER, Outcome.AUCTION)).stream()
-                                .map(Outcome::name)
-                                .toList())
+                .contains(EnumSet.complementOf(EnumSet.of(
+                                Outcome.WORK_LIMIT,
+                                Outcome.BREAKER,
+                                Outcome.AUCTION,
+                                Outcome.STALE,
+                                Outcome.PAIR_ENDED,
+                                Outcome.WOULD_TRIGGER,
+                                Outcome.WRONG_TYPE))
+                        .stream()
+                        .map(Outcome::name)
+                        .toList())
                 .contains("DUPLICATE_ID", "INSUFFICIENT_FUNDS", "SIZE");
     }
 

@@ -16,7 +16,7 @@ final class Script {
             new Pair(2, 2, 1, 7, 5, 5, 5, 0),
             new Pair(3, 1, 2, 9, 1, 0, 5, 1000, new Guards(200, 150, 7, Breaker.NONE)));
 
-    private static final List<String> LISTINGS = List.of("balance", "order", "standing", "trade");
+    private static final List<String> LISTINGS = List.of("balance", "order", "standing", "waiting", "trade");
 
     private final Map<String, Long> tokens = new HashMap<>();
     private String[] words = {};
@@ -46,6 +46,7 @@ final class Script {
             switch (words[0]) {
                 case "balance" -> state.balance(n(1), i(2), n(3), n(4), n(5));
                 case "order" -> state.openOrder(n(1), n(2), i(3), side(4), n(5), n(6));
+                case "waiting" -> state.openStop(n(1), n(2), i(3), new Level(side(4), n(5), n(6)), n(7));
                 case "standing" -> state.openLevel(n(1), n(2), i(3), new Level(side(4), n(5), n(6)));
                 default -> state.ledgerTrade(i(1), n(2), n(3), n(4), n(5), n(6), n(7), n(8), n(9), n(10));
             }
@@ -65,6 +66,11 @@ final class Script {
             }
             case "limit" -> history.sentLimit(n(1), n(2), i(3), side(4), TimeInForce.valueOf(words[5]), n(6), n(7));
             case "market" -> history.sentMarket(n(1), n(2), i(3), side(4), n(5), n(6));
+            case "stop" -> {
+                history.nextHasStop(n(1));
+                play(line.split(" ", 3)[2], history);
+            }
+            case "triggered" -> history.triggered(n(1), n(2), i(3), n(4));
             case "cancel" -> history.sentCancel(n(1), n(2), i(3), n(4));
             case "replace" -> history.sentReplace(n(1), n(2), i(3), n(4), n(5), n(6));
             case "mass" -> history.sentMassCancel(n(1), n(2), i(3));
@@ -80,7 +86,19 @@ final class Script {
                                 .toList());
             case "protect" -> history.sentProtect(n(1), n(2), i(3), n(4), n(5));
             case "quoted" -> history.quoted(n(1), n(2), i(3), n(4), QuoteOutcome.valueOf(words[5]), n(6), n(7));
-            case "pulled" -> history.pulled(n(1), i(2), n(3));
+            case "pulled" ->
+                history.pulled(n(1), i(2), n(3), words.length > 4 ? Removal.valueOf(words[4]) : Removal.PROTECTION);
+            case "value" -> history.sentValueLimit(n(1), n(2), i(3), n(4), n(5));
+            case "class" ->
+                List.of(false, true).forEach(done -> history.feeClassSet(n(1), new Rates(n(2), n(3)), done));
+            case "account" -> List.of(false, true).forEach(done -> history.accountSet(n(1), n(2), n(3), done));
+            case "terms" ->
+                history.hasTerms(
+                        n(1), i(2), n(3), new OrderTerms(words.length > 5 ? new Rates(n(5), n(6)) : null, n(4)));
+            case "rebate" -> {
+                history.nextFillHasRebate(n(1));
+                play(line.split(" ", 3)[2], history);
+            }
             case "BUY", "SELL" -> {
                 history.nextIsOfLevel(side(0), n(1));
                 play(line.split(" ", 3)[2], history);

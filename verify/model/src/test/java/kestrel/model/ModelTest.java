@@ -28,12 +28,19 @@ class ModelTest {
                 "TERMS=1 ENTRIES=1 RESTARTS=ANY BAD_DISKS=ANY",
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG",
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
+<<<<<<< HEAD
                 "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG FIRST_PHASE=MAINTENANCE",
                 "TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG",
                 "TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
                 "TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=MAINTENANCE",
                 "TERMS=1 ENTRIES=3 RESTARTS=1 CHANGES=2 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
                 "TERMS=1 ENTRIES=5 RESTARTS=1 CHANGES=4 ONLY_LEADERS_LAG"
+=======
+                "TERMS=2 ENTRIES=3 RESTARTS=1 CHANGES=2 ONLY_LEADERS_LAG FIRST_PHASE=MAINTENANCE KEEPER=2",
+                "TERMS=1 ENTRIES=5 RESTARTS=1 CHANGES=4 ONLY_LEADERS_LAG",
+                "TERMS=2 ENTRIES=2 RESTARTS=0 DOUBLE_LOSSES=1 ONLY_LEADERS_LAG",
+                "TERMS=1 ENTRIES=1 RESTARTS=0 DOUBLE_LOSSES=1 WITNESS_RESTARTS=1"
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             })
     void noCommitIsLostAndATermHasOneLeader(String size) throws IOException, InterruptedException {
         check(size, SAFE);
@@ -48,11 +55,18 @@ class ModelTest {
         "VOTE_AFTER_RESTART, TERMS=2 ENTRIES=2 RESTARTS=1",
         "KEEP_OLD_CONNECTIONS, TERMS=2 ENTRIES=2 RESTARTS=1",
         "KEEP_OLD_ANSWERS, TERMS=1 ENTRIES=1 RESTARTS=3 BAD_DISKS=2",
+<<<<<<< HEAD
         "MOVES_UNTOLD, TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG",
         "KEEPER_VOUCHES, TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=MAINTENANCE",
         "LEASE_LASTS, TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
         "SUCCESSOR_HURRIES, TERMS=2 ENTRIES=1 RESTARTS=1 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
         "FOLLOWER_VOUCHES, TERMS=1 ENTRIES=3 RESTARTS=1 CHANGES=2 REPLACEMENTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
+=======
+        "EITHER_TAKES_BACK, TERMS=2 ENTRIES=2 RESTARTS=1 ONLY_LEADERS_LAG FIRST_PHASE=MAINTENANCE KEEPER=2",
+        "TAKE_BACK_FROM_OUT, TERMS=2 ENTRIES=2 RESTARTS=1 ONLY_LEADERS_LAG FIRST_PHASE=OUT",
+        "MARKS_WITHOUT_TERMS, TERMS=2 ENTRIES=2 RESTARTS=0 DOUBLE_LOSSES=1 ONLY_LEADERS_LAG",
+        "VOUCHERS=1, TERMS=1 ENTRIES=1 RESTARTS=0 DOUBLE_LOSSES=1 WITNESS_RESTARTS=1",
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         "MARK_OUT_AT_ONCE, TERMS=2 ENTRIES=2 RESTARTS=1 CHANGES=1 ONLY_LEADERS_LAG"
     })
     void eachRuleIsNeeded(String without, String size) throws IOException, InterruptedException {
@@ -87,6 +101,19 @@ class ModelTest {
             })
     void eachRuleOfTheLeaseIsNeeded(String without) throws IOException, InterruptedException {
         check("lease " + without, COUNTEREXAMPLE);
+    }
+
+    @Test
+    void theOrderLogGivesEachBatchOnceAndAReadAllThatWasTold() throws IOException, InterruptedException {
+        check("order", SAFE);
+        check("order FIND_ISOLATION", COUNTEREXAMPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"RESUME_FROM_RECEIPTS", "KEEP_OLD_CURSORS", "TRIM_WHAT_IS_APPENDED", "READ_WAITS_FOR_OWN_STAMP"})
+    void eachRuleOfTheOrderLogIsNeeded(String without) throws IOException, InterruptedException {
+        check("order " + without, COUNTEREXAMPLE);
     }
 
     private static void check(String options, int expected) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package kestrel.state;
 
+import org.agrona.UnsafeApi;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
 import org.openjdk.jcstress.annotations.Expect;
@@ -17,25 +18,26 @@ import org.openjdk.jcstress.infra.results.II_Result;
 @Outcome(expect = Expect.FORBIDDEN, desc = "A record is lost.")
 @State
 public class IndexRace {
-    private final Buckets buckets = new Buckets();
+    private final long bucket = UnsafeApi.allocateMemory(Buckets.BYTES);
 
     public IndexRace() {
-        buckets.allocate(2);
+        Buckets.clear(bucket);
     }
 
     @Actor
     public void first() {
-        buckets.fillClaimed(0, buckets.claim(0, 1L << 60), 7);
+        Buckets.fillClaimed(bucket, Buckets.claim(bucket, 1L << 60), 7);
     }
 
     @Actor
     public void second() {
-        buckets.fillClaimed(0, buckets.claim(0, 1L << 61), 9);
+        Buckets.fillClaimed(bucket, Buckets.claim(bucket, 1L << 61), 9);
     }
 
     @Arbiter
     public void entries(II_Result result) {
-        result.r1 = buckets.slot(0, 0);
-        result.r2 = buckets.slot(0, 1);
+        result.r1 = Buckets.slot(bucket, 0);
+        result.r2 = Buckets.slot(bucket, 1);
+        UnsafeApi.freeMemory(bucket);
     }
 }

@@ -17,26 +17,28 @@ public class SnapshotRace {
     private static final int LAST = (1 << ROW_SHIFT) - 1;
     private static final LongArray SHAPE = new Memory().newArray();
 
-    private final long[] chunk = new long[LAST + 1];
+    private final Chunks source = new Chunks();
+    private final long chunk = source.take((LAST + 1) * Long.BYTES, false);
+    private final long row = chunk + Handles.rights(0, LAST + 1);
     private final long[] copy = new long[LAST + 1];
     private final FrozenArray frozen;
 
     public SnapshotRace() {
-        chunk[0] = 1;
-        chunk[LAST] = 2;
+        LongArray.setField(row, 0, 1);
+        LongArray.setField(row, LAST, 2);
         UndoLog undo = new UndoLog();
         // Making its first block would keep the machine out of the race.
         undo.add(chunk, 0, 1, UndoLog.END);
         undo.clear();
-        frozen = new FrozenArray(SHAPE, new long[][] {chunk}, ROW_SHIFT, new long[1], undo);
+        frozen = new FrozenArray(SHAPE, new long[] {chunk}, ROW_SHIFT, new long[1], undo);
     }
 
     @Actor
     public void machine() {
         frozen.save(LAST);
-        chunk[LAST] = 20;
+        LongArray.setField(row, LAST, 20);
         frozen.save(0);
-        chunk[0] = 10;
+        LongArray.setField(row, 0, 10);
     }
 
     @Actor

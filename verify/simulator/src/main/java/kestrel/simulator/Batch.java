@@ -25,7 +25,7 @@ public final class Batch {
 
     /**
      * From this many runs on, a rare path that none has reached means that the simulator has lost its grip. The rarest comes
-     * in about one run of 50, so 200 runs miss it by chance about once in 50 times, and these practically never.
+     * in about one run of 200, so 250 runs miss it by chance about once in three times, and these about once in 100.
      */
     public static final int RUNS_THAT_REACH_EVERY_PATH = 1000;
 

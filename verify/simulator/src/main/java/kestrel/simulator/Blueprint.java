@@ -46,6 +46,9 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         add(processes, "gateway", Role.GATEWAY, Scenario.GATEWAYS, 0);
         add(processes, "spare", Role.SPARE, 1 + (int) scenario.tuning().get(Setting.RELAYS), 0);
 
+        if (scenario.partitions() > 1) {
+            addMembers(processes, ClusterSpec.ORDER);
+        }
         List<List<String>> twins = new ArrayList<>();
         for (int lane = 0; lane <= scenario.shards(); lane++) {
             twins.add(List.copyOf(Upstreams.preferring(matching, 2 * lane).subList(0, 2)));
@@ -60,12 +63,6 @@ record Blueprint(ClusterSpec spec, Venue venue) {
         return new Blueprint(
                 new ClusterSpec(id, SECRET, processes, tuning),
                 new Venue(1, drawListing(scenario, random), keys, new Placement(twins)));
-    }
-
-    Blueprint withOrderLog() {
-        List<ProcessSpec> processes = new ArrayList<>(spec.processes());
-        addMembers(processes, ClusterSpec.ORDER);
-        return new Blueprint(new ClusterSpec(spec.id(), SECRET, processes, spec.tuning()), venue);
     }
 
     static void addMembers(List<ProcessSpec> processes, int group) {
@@ -151,7 +148,9 @@ record Blueprint(ClusterSpec spec, Venue venue) {
                 IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).toList();
         for (String name : names) {
             Address clients = role == Role.GATEWAY ? new Address(name, 2) : null;
-            processes.add(new ProcessSpec(name, role, new Address(name, 1), partition, clients));
+            // A member keeps its port when it moves to a spare's machine.
+            int port = role == Role.FUNDS ? 3 : 1;
+            processes.add(new ProcessSpec(name, role, new Address(name, port), partition, clients));
         }
         return names;
     }

@@ -16,19 +16,28 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
+<<<<<<< HEAD
 import kestrel.protocol.Breaker;
+=======
+import kestrel.protocol.AccountTerms;
+import kestrel.protocol.FeeClass;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAccounts;
+import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFees;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetHalted;
@@ -53,7 +62,15 @@ final class Clerk {
     private final Evidence evidence;
     private final RandomGenerator random;
     private final boolean holdsAuctions;
+<<<<<<< HEAD
     private final boolean halts;
+=======
+    private final boolean setsTerms;
+    private final boolean relists;
+
+    /** The traded pairs, each under its latest id. */
+    private final List<Pair> pairs;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** What it was told took effect, in order. It does one thing at a time. */
     private final List<Operation> done = new ArrayList<>();
 
@@ -70,8 +87,15 @@ final class Clerk {
             Treasurer treasurer,
             Evidence evidence,
             Controls controls) {
+<<<<<<< HEAD
         holdsAuctions = controls.auctions();
         halts = controls.halts();
+=======
+        holdsAuctions = controls.has(Feature.AUCTIONS);
+        setsTerms = controls.has(Feature.TERMS);
+        relists = controls.has(Feature.RELIST);
+        pairs = new ArrayList<>(cluster.blueprint.listing().pairs());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -80,9 +104,9 @@ final class Clerk {
         random = new SplittableRandom(Long.rotateLeft(seed, Integer.SIZE));
     }
 
-    /** It works in half of the runs that ask for it, and in all that have auctions. */
+    /** It works in half of the runs that ask for it, and in all that have auctions or terms. */
     void start() {
-        if (random.nextBoolean() || holdsAuctions) {
+        if (random.nextBoolean() || holdsAuctions || setsTerms || relists) {
             rest();
         }
     }
@@ -98,7 +122,15 @@ final class Clerk {
     /** The ledger must hold each of its actions once, however often it was sent, and none that was declined. */
     void requireLogged(List<Operation> inLedger) {
         Set<Operation.Kind> kinds = EnumSet.range(Operation.Kind.ISSUE_KEY, Operation.Kind.REVERSE_TRADE);
+<<<<<<< HEAD
         kinds.addAll(List.of(Operation.Kind.SET_HALTED, Operation.Kind.SET_PROTECTION));
+=======
+        kinds.addAll(Set.of(
+                Operation.Kind.SET_FEE_CLASS,
+                Operation.Kind.SET_ACCOUNTS,
+                Operation.Kind.RELIST_PAIR,
+                Operation.Kind.DELIST_PAIR));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         List<Operation> logged = inLedger.stream()
                 .filter(operation -> kinds.contains(operation.kind()))
                 .toList();
@@ -122,11 +154,20 @@ final class Clerk {
     }
 
     private void act() {
-        int pair = random.nextInt(scenario.pairs());
+        Pair chosen = pairs.get(random.nextInt(scenario.pairs()));
+        int pair = chosen.id();
         long account = 1 + random.nextLong(scenario.accounts());
         String name = "N" + ++named;
         if (holdsAuctions && random.nextBoolean()) {
             holdAuction(pair);
+            return;
+        }
+        if (relists && random.nextInt(3) == 0) {
+            relist(chosen);
+            return;
+        }
+        if (setsTerms && random.nextInt(3) > 0) {
+            setTerms(account);
             return;
         }
         switch (random.nextInt(6)) {
@@ -154,6 +195,7 @@ final class Clerk {
         Operation open = new SetPairState(pair, PairState.OPEN);
         Operation end =
                 random.nextBoolean() ? open : new WithReference(open, RequestMix.MIDDLE_TICKS + random.nextInt(-6, 7));
+<<<<<<< HEAD
         Operation detour = new SetPairState(pair, Dice.pick(random, PairState.KNOWN));
         require(
                 new SetPairState(pair, PairState.AUCTION),
@@ -190,6 +232,47 @@ final class Clerk {
                 later(() -> inTurn(operations.subList(1, operations.size()), then));
             });
         }
+=======
+        Operation detour = new SetPairState(pair, Dice.pick(random, PairState.SETTABLE));
+        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> forAWhile(detour, end)));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    }
+
+    /** Only the lot changes, so that the traders' prices in ticks stay within the collar. An auction may have crossed the book. */
+    private void relist(Pair old) {
+        Pair first = cluster.blueprint.listing().pairs().get(old.origin());
+        long factor = old.lotUnits() / first.lotUnits() % 3 + 1;
+        Pair grid = first.withGrid(factor * first.lotUnits(), factor * first.tickLotUnits());
+        Protection guards = old.protection();
+        Pair next = grid.withProtection(new Protection(
+                guards.collarBps(), guards.minValueUnits(), grid.lotsOf(old, guards.maxLots()), guards.breaker()));
+        Consumer<Venue> reopen = venue -> {
+            Pair listed = venue.listing().pairs().getLast();
+            pairs.set(old.origin(), listed);
+            require(new SetPairState(listed.id(), PairState.OPEN), _ -> rest());
+        };
+        require(
+                new SetPairState(old.id(), Dice.pick(random, List.of(PairState.OPEN, PairState.AUCTION))),
+                before -> later(() -> {
+                    evidence.relisting(old.id(), before.listing().pairs().size(), next);
+                    if (random.nextInt(3) == 0) {
+                        require(new DelistPair(old.id()), _ -> later(() -> require(new ListPair(next), reopen)));
+                    } else {
+                        require(new RelistPair(old.id(), next.lotUnits(), next.tickLotUnits()), reopen);
+                    }
+                }));
+    }
+
+    private void setTerms(long first) {
+        FeeClass terms = new FeeClass(
+                "C" + random.nextInt(2),
+                Dice.pick(random, List.of(-30_000, -155, 0, 1234)),
+                Dice.pick(random, List.of(0, 75, 20_050)));
+        String feeClass = Dice.pick(random, List.of(terms.name(), terms.name(), AccountTerms.NO_NAME));
+        String firm = Dice.pick(random, List.of("F", "G", "", AccountTerms.NO_NAME));
+        require(
+                new SetFeeClass(terms),
+                _ -> require(new SetAccounts(first, first + random.nextInt(4), feeClass, firm), _ -> rest()));
     }
 
     private void list(String name) {
@@ -250,6 +333,7 @@ final class Clerk {
                 .whenComplete((venue, failure) -> world.after(0, () -> {
                     if (failure == null) {
                         done.add(operation instanceof WithReference both ? both.change() : operation.withoutSecrets());
+                        evidence.operated(operation);
                         then.accept(Optional.of(venue));
                     } else if (Treasurer.timedOut(failure)) {
                         send(id, operation, then);

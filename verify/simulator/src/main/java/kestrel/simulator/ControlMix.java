@@ -96,7 +96,7 @@ final class ControlMix {
         if (request.action == Action.NEW && random.nextBoolean()) {
             options = options.withSelfTrade(Dice.pick(random, List.of(SelfTrade.values())));
         }
-        if (request.action == Action.NEW && request.tif.canRest() && random.nextInt(4) == 0) {
+        if (request.action == Action.NEW && request.mayStayOpen() && random.nextInt(4) == 0) {
             options =
                     options.withExpiry(wallMicros + random.nextInt(-20_000, random.nextBoolean() ? 50_000 : 1_000_000));
         }

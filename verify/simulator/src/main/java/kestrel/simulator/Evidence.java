@@ -1,6 +1,8 @@
 package kestrel.simulator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import kestrel.checker.Checker;
 import kestrel.checker.DirectChecker;
@@ -12,12 +14,16 @@ import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.TransferBatch;
+import kestrel.platform.RarePath;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetPairState;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
 import kestrel.witness.Terms;
@@ -31,6 +37,13 @@ final class Evidence {
     private final Checker checker;
     private final History history;
     private final Witness witness;
+    /** By account and id. */
+    private final Map<List<Long>, Long> firstSentNanos = new HashMap<>();
+
+    private final int partitions;
+    /** By pair, until when some partition may have accepted what its shard no longer took. */
+    private final Map<Integer, Long> restrictedUntilNanos = new HashMap<>();
+
     private boolean complete = true;
     private boolean finished;
     private int openReads;
@@ -48,6 +61,8 @@ final class Evidence {
         checker = new DirectChecker(Terms.pairs(listing), blueprint.tradesPerEntry());
         history = checker.newHistory();
         witness = new Witness(history, listing.pairs().size());
+        partitions = listing.partitions();
+        witness.allowStaleIf(this::mayBeStale);
     }
 
     void funded(List<Call.Transfers.Row> rows) {
@@ -88,6 +103,7 @@ final class Evidence {
             world.note(client.name(), "> " + request);
         }
         if (complete) {
+            firstSentNanos.putIfAbsent(List.of(request.account, request.clientOrderId), world.nanos());
             witness.sent(request);
         }
     }
@@ -125,9 +141,38 @@ final class Evidence {
         }
     }
 
+    private boolean mayBeStale(Report report) {
+        long sentNanos = firstSentNanos.getOrDefault(List.of(report.account, report.clientOrderId), world.nanos());
+        return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
+                && (world.nanos() - sentNanos >= Witness.LATE_NANOS
+                        || sentNanos < restrictedUntilNanos.getOrDefault(report.pair, 0L));
+    }
+
+    private void noteRestriction(Operation operation, long untilNanos) {
+        if (operation instanceof SetPairState set
+                && set.state() != PairState.OPEN
+                && set.state() != PairState.AUCTION) {
+            restrictedUntilNanos.put(set.pair(), untilNanos);
+        }
+    }
+
     void operating(Operation operation) {
+        noteRestriction(operation, Long.MAX_VALUE);
         if (complete) {
             witness.operating(operation);
+        }
+    }
+
+    void relisting(int pair, int nextId, Pair terms) {
+        if (complete) {
+            witness.relisting(pair, nextId, terms);
+        }
+    }
+
+    void operated(Operation operation) {
+        noteRestriction(operation, world.nanos());
+        if (complete) {
+            witness.operated(operation);
         }
     }
 

@@ -33,7 +33,7 @@ final class FixBooks {
             String time) {}
 
     private final String name;
-    private final Markets markets;
+
     private final BiPredicate<Long, Long> follows;
     private final boolean dropCopy;
     private final Set<String> execIds = new HashSet<>();
@@ -46,9 +46,9 @@ final class FixBooks {
     private final Set<String> rejected = new HashSet<>();
 
     /** {@code follows} says, by account and order id, whose fills the session must get. */
-    FixBooks(String name, Markets markets, BiPredicate<Long, Long> follows, boolean dropCopy) {
+    FixBooks(String name, BiPredicate<Long, Long> follows, boolean dropCopy) {
         this.name = name;
-        this.markets = markets;
+
         this.follows = follows;
         this.dropCopy = dropCopy;
     }
@@ -84,10 +84,8 @@ final class FixBooks {
     }
 
     /** Takes the ledger's trades in order. */
-    void require(long stamp, LedgerTrade trade) {
-        if (trade.pair >= markets.listing().pairs().size()) {
-            return;
-        }
+    void require(long stamp, LedgerTrade trade, Markets markets) {
+
         for (Side side : Side.values()) {
             long order = side == trade.takerSide ? trade.takerOrder : trade.makerOrder;
             if (follows.test(trade.account(side), order)) {
@@ -110,7 +108,7 @@ final class FixBooks {
     }
 
     /** Takes each of the ledger's reversals. */
-    void require(ReverseTrade reversal) {
+    void require(ReverseTrade reversal, Markets markets) {
         Trade trade = new Trade(markets.pair(reversal.pair()).name(), reversal.tradeSeq());
         if (unreversedFills.getOrDefault(trade, 0) != 0) {
             throw new Failure(name + " was not told of " + reversal);

@@ -124,10 +124,7 @@ final class FixFirms {
             isCopy = settings.target().endsWith("COPY");
             host = world.host("fix-" + settings.firm());
             books = new FixBooks(
-                    host.name(),
-                    markets,
-                    (account, id) -> isCopy ? accounts.contains(account) : placed.containsKey(id),
-                    isCopy);
+                    host.name(), (account, id) -> isCopy ? accounts.contains(account) : placed.containsKey(id), isCopy);
             engine = host.start(platform -> new FixEngine(
                     platform,
                     settings,

@@ -33,8 +33,8 @@ final class Grower {
     private Duration absence = Duration.ZERO;
 
     /** It draws from a stream of its own. Call it before anything else looks at the cluster's machines. */
-    Grower(long seed, World world, Cluster cluster, Treasurer treasurer, boolean ordered) {
-        orderMembers = ordered ? cluster.addOrderMembers() : List.of();
+    Grower(long seed, World world, Cluster cluster, Treasurer treasurer) {
+        orderMembers = cluster.addOrderMembers();
         this.world = world;
         this.cluster = cluster;
         this.treasurer = treasurer;

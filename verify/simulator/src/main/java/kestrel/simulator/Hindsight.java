@@ -54,7 +54,11 @@ final class Hindsight {
     /** Requests whose acceptance the trader may yet hear of, although the checker has. */
     private final Set<Id> acceptedEarly = new HashSet<>();
 
+<<<<<<< HEAD
     /** The same, of sessions that are gone. A later session counts afresh, so its own requests can have these ids. */
+=======
+    /** The same from lost sessions. A later session counts afresh, so one of its own requests may look just like these. */
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Set<Id> acceptedInLostSessions = new HashSet<>();
 
     private final List<Request> openMassCancels = new ArrayList<>();
@@ -203,6 +207,12 @@ final class Hindsight {
                 if (kind != LaneRecord.PROMPT) {
                     restOrEnd(kind);
                 }
+            } else if (request.isTriggered()) {
+                Report entering = event(Event.TRIGGERED, request.account, request.clientOrderId, request.side);
+                entering.request = request;
+                entering.price = request.price;
+                entering.quantity = request.quantity;
+                judgeIfOwn(entering);
             } else if (accounts.contains(request.account) && request.action != Action.REMOVE) {
                 accept(request);
             } else if (accounts.contains(request.account) && request.removal == Removal.MASS_CANCEL) {
@@ -217,9 +227,11 @@ final class Hindsight {
 
     private void replay(LadderChange change) {
         Removal removal = result.request.action == Action.REMOVE ? result.request.removal : null;
-        if (change.cause == LadderChange.Cause.TRIP) {
-            removal = Removal.PROTECTION;
-            judgeIfOwn(event(Event.PULLED, change, 0));
+        if (change.trip() != null) {
+            removal = change.trip();
+            Report pulled = event(Event.PULLED, change, 0);
+            pulled.removal = removal;
+            judgeIfOwn(pulled);
         }
         for (LevelList level = change.ended.rewind(); level.next(); ) {
             Report done = event(Event.DONE, change, level);
@@ -265,6 +277,8 @@ final class Hindsight {
         fill.quantity = result.trade.quantity;
         fill.tradeSeq = result.trade.tradeSeq;
         fill.maker = maker;
+        fill.rebate = maker ? result.trade.rebate : 0;
+        fill.request = maker ? null : result.request;
         fill.inUncross = result.trade.inUncross;
         fill.timeMicros = fill.inUncross ? result.trade.uncrossMicros : entryMicros;
         fill.fee = maker ? result.trade.makerFee : result.trade.takerFee;
@@ -275,12 +289,13 @@ final class Hindsight {
     }
 
     private void restOrEnd(LaneRecord kind) {
-        Event event = kind == LaneRecord.RESTING ? Event.RESTING : Event.DONE;
+        Event event = kind != LaneRecord.RESTING ? Event.DONE : result.waits() ? Event.WAITING : Event.RESTING;
         Report report = event(event, result.account, result.clientOrderId, result.side);
         report.price = result.request.price;
         report.quantity = result.quantity;
         report.outcome = result.outcome;
         report.request = result.request;
+        report.order = result.states.requester;
         report.level = event == Event.DONE && result.endsLevel();
         report.levelPrice = lastLimits.getOrDefault(result.side, 0L);
         if (result.request.action == Action.REMOVE) {

@@ -16,10 +16,14 @@ import kestrel.protocol.Side;
 final class QuoteMix {
     private QuoteMix() {}
 
-    static Request next(RandomGenerator random, long account, long id, int pair) {
+    static Request next(RandomGenerator random, long account, long id, int pair, boolean limitsValue) {
         int roll = random.nextInt(100);
         if (roll < 2) {
             return new Request().protect(account, id, pair, 0, 0);
+        } else if (roll < 8 && limitsValue && account % 2 == 0) {
+            long units = random.nextInt(8) * RequestMix.MIDDLE_TICKS * RequestMix.MOST_LOTS / 2;
+            return new Request()
+                    .protectByValue(account, id, pair, units, random.nextBoolean() ? 60_000 : random.nextInt(1, 500));
         } else if (roll < 18) {
             return new Request()
                     .protect(account, id, pair, random.nextLong(1, 2 * RequestMix.MOST_LOTS), random.nextInt(1, 500));

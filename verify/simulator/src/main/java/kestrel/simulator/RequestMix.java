@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -39,11 +40,15 @@ final class RequestMix {
     private final Set<Long> reserved = new HashSet<>();
     private final boolean reusesIds;
     private final boolean quotes;
+    private final boolean stops;
+    private final boolean limitsValue;
     private long lastId;
 
     RequestMix(RandomGenerator random, long firstAccount, int accounts, int pairs, Controls controls) {
         reusesIds = controls.used();
-        quotes = controls.quotes();
+        quotes = controls.has(Feature.QUOTES);
+        stops = controls.has(Feature.STOPS);
+        limitsValue = controls.has(Feature.TERMS);
         this.random = random;
         this.firstAccount = firstAccount;
         this.accounts = accounts;
@@ -60,8 +65,22 @@ final class RequestMix {
     }
 
     Request next() {
+        Request request = draw();
+        if (!stops || !request.isPriced() || random.nextInt(3) > 0) {
+            return request;
+        }
+        if (request.action == Action.REPLACE && random.nextInt(3) == 0) {
+            request.price = 0;
+        } else if (request.market) {
+            targets.add(new Order(request.account, request.clientOrderId, request.pair));
+        }
+        return request.withStop(price());
+    }
+
+    private Request draw() {
         if (quotes && random.nextInt(3) == 0) {
-            return QuoteMix.next(random, firstAccount + random.nextInt(accounts), nextId(), random.nextInt(pairs));
+            return QuoteMix.next(
+                    random, firstAccount + random.nextInt(accounts), nextId(), random.nextInt(pairs), limitsValue);
         }
         int roll = random.nextInt(100);
         if (roll < 40 && !targets.isEmpty()) {
@@ -87,12 +106,12 @@ final class RequestMix {
         return new Request().limit(order.account, order.id, order.pair, side, Dice.pick(random, TIFS), price(), lots);
     }
 
-    void heard(Report report) {
+    void heard(Report report, int pair) {
         if (report.pairSeq == 0 && report.event != Event.UNKNOWN) {
             unanswered.remove(report.clientOrderId);
         }
         if (report.event == Event.DONE || report.event == Event.REJECTED || report.event == Event.REFUSED) {
-            targets.remove(new Order(report.account, report.clientOrderId, report.pair));
+            targets.remove(new Order(report.account, report.clientOrderId, pair));
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import kestrel.checker.FinalState;
 import kestrel.client.Client;
+import kestrel.client.Markets;
 import kestrel.fix.Seats;
 import kestrel.log.Cursor;
 import kestrel.pipeline.spec.ClusterSpec;
@@ -91,17 +92,6 @@ public final class Run {
             Plot plot,
             @Nullable PreviousRelease previous,
             @Nullable Trace trace) {
-        this(seed, machines, controls, plot, previous, false, trace);
-    }
-
-    private Run(
-            long seed,
-            int machines,
-            Controls controls,
-            Plot plot,
-            @Nullable PreviousRelease previous,
-            boolean ordered,
-            @Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -121,11 +111,10 @@ public final class Run {
         if (scenario.tuning().get(Setting.RELAYS) > 0) {
             world.network().pace(SMALL_MACHINES_ROUND_TRIP);
         }
-        Blueprint drawn = Blueprint.draw(scenario, controls.allowance(), random);
-        Blueprint spread = ordered && scenario.partitions() > 1 ? drawn.withOrderLog() : drawn;
+        Blueprint spread = Blueprint.draw(scenario, controls.allowance(), random);
         Blueprint plain = plot.oneHost() ? spread.onOneHost() : spread;
         Blueprint guarded = controls.used() ? plain.withProtection() : plain;
-        Blueprint blueprint = controls.auctions() ? guarded.withBreakers() : guarded;
+        Blueprint blueprint = controls.has(Feature.AUCTIONS) ? guarded.withBreakers() : guarded;
         spec = blueprint.spec();
         cluster = new Cluster(
                 world,
@@ -137,8 +126,14 @@ public final class Run {
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
+<<<<<<< HEAD
         treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.halts());
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer, ordered) : null;
+=======
+
+        treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
@@ -162,6 +157,7 @@ public final class Run {
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
+<<<<<<< HEAD
     /** The same, with breakers and auctions. */
     public static Result withAuctions(long seed, int machines, boolean withFix, @Nullable Trace trace) {
         return with(Controls.draw(seed).withAuctions(), seed, machines, withFix, trace);
@@ -182,14 +178,18 @@ public final class Run {
     }
 
     private static Result with(Controls controls, long seed, int machines, boolean withFix, @Nullable Trace trace) {
+=======
+    public static Result with(Set<Feature> features, long seed, int machines, boolean withFix, @Nullable Trace trace) {
+        Controls controls = Controls.draw(seed).with(features);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Run run = new Run(seed, machines, controls, Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
     /** The same, in a venue that is upgraded from the previous release. */
     public static Result withUpgrade(
-            long seed, int machines, boolean withAuctions, PreviousRelease previous, @Nullable Trace trace) {
-        Controls controls = withAuctions ? Controls.draw(seed).withAuctions() : Controls.draw(seed);
+            long seed, int machines, Set<Feature> features, PreviousRelease previous, @Nullable Trace trace) {
+        Controls controls = Controls.draw(seed).with(features);
         return new Run(seed, machines, controls, Plot.draw(seed, machines), previous, trace).play();
     }
 
@@ -211,11 +211,6 @@ public final class Run {
         Run run = new Run(seed, 0, Controls.draw(seed), new Plot(false, seed % 2 != 0, drill, false, List.of()), trace);
         run.stormless = true;
         return run.play();
-    }
-
-    /** As {@link #forSeed}, but several partitions have an order log. */
-    public static Result withOrderLog(long seed, @Nullable Trace trace) {
-        return new Run(seed, 0, Controls.draw(seed), Plot.draw(seed, 0), null, true, trace).play();
     }
 
     static Result ofPlot(long seed, Plot plot, @Nullable Trace trace) {
@@ -447,10 +442,11 @@ public final class Run {
             syncFix(fix);
             fix.requireAnswers();
         }
+        Markets markets = new Markets(cluster.wiring().venue().listing());
         Reckoning reckoning = new Reckoning((stamp, trade) -> {
             closing.ledgerTrade(trade);
             traders.forEach(trader -> trader.fills.require(stamp, trade));
-            fixBooks.forEach(books -> books.require(stamp, trade));
+            fixBooks.forEach(books -> books.require(stamp, trade, markets));
         });
         Upstream ledger = cluster.inspector.open(
                 StreamSpec.prompt(ServiceNames.SETTLEMENT),
@@ -469,7 +465,7 @@ public final class Run {
         for (Operation operation : reckoning.operations) {
             if (operation instanceof ReverseTrade reversal) {
                 traders.forEach(trader -> trader.fills.require(reversal));
-                fixBooks.forEach(books -> books.require(reversal));
+                fixBooks.forEach(books -> books.require(reversal, markets));
             }
         }
         traders.forEach(trader -> trader.fills.requireNoOthers());

@@ -44,8 +44,9 @@ record Scenario(
         int shards = random.nextInt(1, 4);
         int relays = machines > 0 ? Relays.suiting(machines) : Dice.pick(random, List.of(0, 0, 0, 2));
         if (machines > 0) {
-            partitions = Math.min(partitions, 1 + (machines - LEAST_MACHINES) / ClusterSpec.MEMBERS);
-            matching = machines - relays - OTHER_PROCESSES - ClusterSpec.MEMBERS * partitions;
+            partitions = Math.min(partitions, Math.max(1, (machines - LEAST_MACHINES) / ClusterSpec.MEMBERS));
+            matching =
+                    machines - relays - OTHER_PROCESSES - ClusterSpec.MEMBERS * (partitions > 1 ? partitions + 1 : 1);
             shards = Math.max(shards, matching / 2);
         }
         double share = Dice.pick(random, List.of(0.15, 0.4, 1.0));
@@ -74,6 +75,10 @@ record Scenario(
         long segment = 64 * 1024;
         return with(
                 faults, tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
+    }
+
+    Scenario withQuickHealing() {
+        return with(faults, tuning.with(Setting.REPLACE_MEMBER_MS, 2000));
     }
 
     /** Together, they strike about as often as the others do. */

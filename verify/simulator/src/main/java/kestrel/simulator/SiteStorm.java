@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
@@ -65,6 +66,16 @@ final class SiteStorm {
 
     /** Makes the first site look lost, in one of the ways in which it may yet think otherwise. */
     void loseFirstSite() {
+        if (standby.spec.hasOrderLog()) {
+            // The standby's logs then end at different times.
+            int group = Dice.pick(random, standby.spec.groups());
+            cut(
+                    first.members(),
+                    standby.members().stream()
+                            .filter(member -> member.process.partition() == group)
+                            .toList());
+            world.runFor(Dice.millis(random, 50, 800));
+        }
         Duration outage = lease.multipliedBy(2);
         int way = random.nextInt(7);
         world.note("storm", "* loses the first site in way " + way);
@@ -75,7 +86,7 @@ final class SiteStorm {
             case 0, 1 -> cutSites();
             case 2 -> {
                 // One of the standby's members hears of no promotion, and goes on granting leases.
-                Machine loyal = Dice.pick(random, standby.members());
+                Machine loyal = Dice.pick(random, standby.members().subList(0, ClusterSpec.MEMBERS));
                 List<Machine> others = standby.members().stream()
                         .filter(member -> !member.equals(loyal))
                         .toList();

@@ -27,6 +27,7 @@ final class ToldFills {
             long price,
             long quantity,
             long fee,
+            long rebate,
             long timeMicros) {}
 
     private final Accounts accounts;
@@ -49,6 +50,7 @@ final class ToldFills {
                 report.price,
                 report.quantity,
                 report.fee,
+                report.rebate,
                 report.tradeTimeMicros);
         if (report.event == Event.FILL) {
             of(report.account, report.pair).add(fill);
@@ -89,6 +91,7 @@ final class ToldFills {
                         trade.price,
                         trade.quantity,
                         trade.fee(side),
+                        trade.rebate(side),
                         trade.timeMicros(stamp));
                 Fill heard = of(trade.account(side), trade.pair).poll();
                 if (!settled.equals(heard)) {

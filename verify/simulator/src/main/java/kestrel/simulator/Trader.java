@@ -53,6 +53,7 @@ final class Trader {
     private final Duration requestGap;
     private final int pairs;
     private final boolean meetsAuctions;
+    private final boolean relists;
     private final RandomGenerator controlRandom;
     private final @Nullable ControlMix controlMix;
     private final Statements statements = new Statements();
@@ -96,7 +97,8 @@ final class Trader {
         hindsight = new Hindsight(evidence, cluster.logs, accounts);
         mix = new RequestMix(random, firstAccount, scenario.accountsPerTrader(), scenario.pairs(), controls);
         pairs = scenario.pairs();
-        meetsAuctions = controls.auctions();
+        meetsAuctions = controls.has(Feature.AUCTIONS);
+        relists = controls.has(Feature.RELIST);
         controlRandom = controls.random().split();
         controlMix = controls.used() ? new ControlMix(controlRandom, mix) : null;
         guarded = controls.used() && controlRandom.nextInt(3) == 0 ? firstAccount : 0;
@@ -268,7 +270,11 @@ final class Trader {
                     controlMix.ask(statements, reader, report.account, pairs);
                 }
             }
-            mix.heard(report);
+            int origin = relists && report.pair >= 0
+                    ? client.markets().pair(report.pair).origin()
+                    : report.pair;
+            statements.firstListedAs(report.pair, origin);
+            mix.heard(report, origin);
             if (report.event == Event.FILL && random.nextInt(3) == 0) {
                 evidence.read(reader, report.account);
             }
@@ -347,7 +353,14 @@ final class Trader {
             return Dice.millis(controlRandom, 110, 1000);
         }
 
-        void send(Request request) {
+        /** The mixes know a pair by its first id, as a firm knows it by name. */
+        void send(Request wanted) {
+            Request request = wanted;
+            if (relists && wanted.pair != Request.ALL_PAIRS && client.isReady()) {
+                request = new Request().copyFrom(wanted);
+                request.pair = client.markets()
+                        .pairOrCode(client.markets().pair(wanted.pair).name());
+            }
             if (client.offer(request, 0)) {
                 evidence.clockReads(platform.wallMicros());
                 evidence.sent(host, request);

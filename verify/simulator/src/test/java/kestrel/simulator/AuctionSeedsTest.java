@@ -3,6 +3,7 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -24,7 +25,7 @@ class AuctionSeedsTest {
                 true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed -> Run.withAuctions(seed, 0, false, trace))
+                .mapToObj(seed -> Run.with(Set.of(Feature.AUCTIONS), seed, 0, false, trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -136,6 +136,29 @@ class FixCopiesTest extends FixScene {
     }
 
     @Test
+    void aPartOfAMassCancelThatWasTriedAgainIsNotRepeatedByItsResend() {
+        ScriptedFirm firm = limited(firm("SLOW"), 2).logOn(0, "");
+        for (int account = 10; account < 30; account++) {
+            firm.send(buy("a", account, 1, 10)).expect("150=0");
+            run(600);
+        }
+        firm.send(massCancel("m"));
+        run(90);
+        firm.skipToLast();
+        long retried = Long.parseLong(firm.expect("150=4").getOrDefault(1, ""));
+        gateway(0).stop(false, Duration.ofMillis(100));
+        fromDesk(new Request().limit(retried, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
+
+        firm.logOn(1, "").resend(Long.parseLong(firm.expect("35=2").getOrDefault(7, "")));
+        run(40_000);
+
+        assertThat(firm.sync())
+                .filteredOn(each -> ScriptedFirm.has(each, "35=r|531=7"))
+                .hasSize(1);
+        assertThat(labelsOf(retried)).hasSize(1);
+    }
+
+    @Test
     void aMassCancelIsCompletedWhereAnAccountHasUsedItsId() {
         ann.send(buy("a", 1, 1, 10)).send(buy("m", 2, 1, 10)).expectOnly("150=0", "150=0");
         ann.send(massCancel("m"));

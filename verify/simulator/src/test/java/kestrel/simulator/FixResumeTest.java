@@ -16,6 +16,7 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.operate.AddPartition;
+import kestrel.protocol.operate.Enrol;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,7 +102,7 @@ class FixResumeTest extends FixScene {
 
     @Test
     void aGatewayThatHasNotHeardOfANewPartitionStillReportsTheSessionsOrders() {
-        List<ProcessSpec> members = cluster.addMembers();
+        List<ProcessSpec> members = addMembersAndOrderLog();
         machines(Role.FUNDS).forEach(member -> world.network().cutBothWays(member.host, gateway(0).host));
         run(5000);
         ask(client -> client.operate(new AddPartition(
@@ -118,16 +119,17 @@ class FixResumeTest extends FixScene {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sessionsThatLogOnDuringASplitGetTheirOwnReportsAndNoOthers(boolean gatewayDies) {
-        List<ProcessSpec> members = cluster.addMembers();
+        List<ProcessSpec> members = addMembersAndOrderLog();
         run(500);
         machines(Role.FUNDS).stream()
-                .skip(3)
+                .filter(member -> members.contains(member.process))
                 .forEach(member -> world.network().impair(member.host, Duration.ofMillis(20), 0));
         AddPartition split = new AddPartition(
                 0, 1, members.stream().map(ProcessSpec::enrolment).toList());
         ask(client -> CompletableFuture.completedFuture(client.operate(split).isDone()));
         List<ScriptedFirm> firms = new ArrayList<>();
         while (cluster.wiring().venue().listing().partitions() == 1) {
+            assertThat(firms).hasSizeLessThan(200);
             firms.add(firm("EARLY-" + firms.size()).dial(0, ""));
             run(80);
         }
@@ -368,5 +370,10 @@ class FixResumeTest extends FixScene {
         ann.send("35=D|11=malformed").send("35=R|131=unsupported|146=1|55=A").hangUp();
         run(2000);
         ann.logOn(1, "|141=Y").expectOnly("35=j|45=");
+    }
+
+    private List<ProcessSpec> addMembersAndOrderLog() {
+        cluster.addOrderMembers().forEach(member -> ask(client -> client.operate(new Enrol(member.enrolment()))));
+        return cluster.addMembers();
     }
 }

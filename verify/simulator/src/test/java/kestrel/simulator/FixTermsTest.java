@@ -155,4 +155,20 @@ class FixTermsTest extends FixScene {
         firm("SMALL").dial(0, "|383=100").expect("35=5|58=tag 383*");
         firm("USUAL").logOn(0, "|464=N|383=8192");
     }
+
+    @Test
+    void aLimitByValueHoldsAlthoughTheQuotesFirstSymbolIsRefused() {
+        cluster.holders("shard-0").forEach(twin -> twin.stop(false, Duration.ofHours(1)));
+        bob.send(cancel("waits", "nothing", BOB));
+        run(3000);
+        ann.send(
+                "35=i|117=1|1=1|9006=10|9005=60000|296=1|302=1|304=2|295=2|299=A|55=A|132=10|134=9|299=B|55=B|132=10|134=9");
+        run(100);
+
+        for (long id = 1; id <= 3; id++) {
+            bob.send(onB(buy("hit" + id, BOB, 1, 10)).replace("|54=1", "|54=2") + "|59=3")
+                    .expect("150=0");
+            bob.expect(id == 1 ? "150=F" : "150=C");
+        }
+    }
 }

@@ -18,8 +18,11 @@ import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.log.Folder;
 import kestrel.pipeline.Store;
+<<<<<<< HEAD
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -146,6 +149,7 @@ class GrowthTest {
     }
 
     @Test
+<<<<<<< HEAD
     void aMemberThatWasReplacedBeforeItsSplitBeganDoesNotBlockIt() {
         Market market = new Market(1);
         List<Enrolment> members =
@@ -182,13 +186,17 @@ class GrowthTest {
     }
 
     @Test
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     void aMemberThatStaysAwayCallsThePartitionOffWithNoRefusal() {
         Market market = new Market(1);
         market.addPartition(0).getLast().destroy();
         market.within(1, () -> market.isAt(Split.Stage.COPYING));
         market.within(5, () -> market.venue().placement().splits().isEmpty());
 
-        assertThat(market.venue().placement().enrolled()).isEmpty();
+        assertThat(market.venue().placement().enrolled())
+                .extracting(Enrolment::role)
+                .containsOnly(Enrolment.ORDER_ROLE);
         assertThat(market.refusals).isEmpty();
     }
 
@@ -383,6 +391,28 @@ class GrowthTest {
         assertThat(batch.summary()).contains("partition_added", "shard_isolated");
     }
 
+    @Test
+    void aHandoverThatNeverCommitsMisleadsNobody() {
+        Market market = new Market(1);
+        List<Machine> first = market.cluster.holders(ServiceNames.funds(0));
+        Machine leader = first.stream().filter(Machine::leads).findFirst().orElseThrow();
+        List<Machine> added = market.addPartition(0);
+        // The leader forks within a moment of their catching up.
+        market.within(
+                2,
+                () -> added.stream()
+                        .allMatch(member -> new Copy(ServiceNames.funds(1), member)
+                                .status()
+                                .filter(status -> status.live())
+                                .isPresent()));
+        first.forEach(member -> market.world.network().cut(leader.host, member.host));
+        market.pass(1);
+        market.world.network().healAll();
+
+        market.within(5, () -> market.isAt(Split.Stage.DONE));
+        market.requireService();
+    }
+
     @Tag("slow")
     @ParameterizedTest
     @ValueSource(longs = {4, 8, 12, 16})
@@ -435,6 +465,7 @@ class GrowthTest {
         }
 
         List<Machine> addPartition(int from) {
+            cluster.addOrderMembers().forEach(member -> operate(new Enrol(member.enrolment())));
             List<ProcessSpec> members = cluster.addMembers();
             operate(new AddPartition(
                     from,

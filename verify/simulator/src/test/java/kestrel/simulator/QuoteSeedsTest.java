@@ -3,8 +3,12 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+<<<<<<< HEAD
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+=======
+import java.util.Set;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -20,7 +24,12 @@ class QuoteSeedsTest {
         Run.Trace trace = new Run.Trace(line -> trips.addAndGet(line.contains("< pulled") ? 1 : 0), true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed -> Run.withQuotes(seed, 0, false, seed % 3 == 0, trace))
+                .mapToObj(seed -> Run.with(
+                        seed % 3 == 0 ? Set.of(Feature.QUOTES, Feature.AUCTIONS) : Set.of(Feature.QUOTES),
+                        seed,
+                        0,
+                        false,
+                        trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -146,16 +146,22 @@ class SicknessTest {
         assertThat(floor.evidence.faultRefusals()).isZero();
     }
 
-    @Test
-    void leadersThatAreCutCrosswiseFromTheGatewaysHandOver() {
+    /** The order log's leader serves no gateway, so a cut there must cost nothing more. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leadersThatAreCutCrosswiseFromTheGatewaysHandOver(boolean orderLogToo) {
         Floor floor = new Floor(2);
         List<Machine> gateways =
                 floor.cluster.machines.stream().filter(Machine::isGateway).toList();
-        List<Machine> leaders =
-                floor.cluster.machines.stream().filter(Machine::leads).toList();
+        List<Machine> leaders = floor.cluster.machines.stream()
+                .filter(machine -> machine.leads() && !machine.process.keepsOrderLog())
+                .toList();
         for (int i = 0; i < leaders.size(); i++) {
             floor.world.network().cutBothWays(leaders.get(i).host, gateways.get(i).host);
         }
+        floor.cluster.holders(ServiceNames.ORDER).stream()
+                .filter(member -> orderLogToo && member.leads())
+                .forEach(leader -> floor.world.network().cutBothWays(leader.host, gateways.getFirst().host));
 
         floor.pass(4);
 
@@ -319,13 +325,15 @@ class SicknessTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void whileOnePartitionHasNoLeaderTheOthersAcceptNoOrderAndAnswerAllElse(int down) {
+    void whileOnePartitionHasNoLeaderTheOthersTradeOn(int down) {
         Floor floor = new Floor(2);
         Duration outage = Duration.ofSeconds(8);
         floor.cluster.holders(ServiceNames.funds(down)).subList(0, 2).forEach(member -> member.stop(true, outage));
-        floor.requireOrdersRefused();
-        // By now a lease from before the outage has ended.
-        floor.requireOrdersRefused();
+        // By then a lease from before the outage has ended.
+        floor.pass(3);
+        long orders = floor.evidence.acceptedOrders();
+        floor.pass(1);
+        assertThat(floor.evidence.acceptedOrders()).isGreaterThan(orders);
         assertThat(floor.firstOf(Role.GATEWAY).vital(Vital.READY)).isOne();
 
         Map<Long, Report> answers = new HashMap<>();
@@ -342,7 +350,7 @@ class SicknessTest {
         floor.within(Duration.ofMillis(100), () -> answers.size() == 3 && balances.isDone());
         assertThat(answers.values())
                 .extracting(answer -> answer.event + " " + answer.reason)
-                .containsExactly("REFUSED SHARD_RECOVERING", "ACCEPTED null", "REFUSED SHARD_RECOVERING");
+                .containsExactly("REJECTED UNKNOWN_ACCOUNT", "ACCEPTED null", "REFUSED SHARD_RECOVERING");
         assertThat(balances).isCompleted();
 
         for (int read = 0; read < 2000; read++) {

@@ -44,6 +44,7 @@ import kestrel.protocol.market.AuctionNews;
 import kestrel.protocol.market.Depth;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.Level;
+import kestrel.protocol.market.OrderNews;
 import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Reversal;
@@ -470,6 +471,7 @@ class MarketDataTest {
         void readWaiting() {
             for (Item item; (item = feed.poll()) != null; ) {
                 switch (item) {
+                    case OrderNews news -> throw new AssertionError("nobody asked for " + news);
                     case AuctionNews news -> throw new AssertionError("no auction is held here: " + news);
                     case Depth depth -> {
                         depths++;

@@ -212,7 +212,11 @@ class BackupTest {
     }
 
     @Test
+<<<<<<< HEAD
     void aLedgerThatCannotBeReadFailsTheBackupInOneLine() throws IOException {
+=======
+    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         try (TestCluster cluster = new TestCluster(
                 files.resolve("old"),
                 "--set=segment_bytes=4096",
@@ -222,6 +226,7 @@ class BackupTest {
             while (cluster.firstLedgerFile("settlement-0") == 0 || cluster.firstLedgerFile("settlement-1") == 0) {
                 cluster.trade(500);
             }
+<<<<<<< HEAD
             // Running twins add files there, and would make the folder again. A backup would then pass over the gap.
             List<String> twins = List.of("settlement-0", "settlement-1");
             Path ledger = cluster.folder.archiveDir().resolve("ledger");
@@ -229,6 +234,9 @@ class BackupTest {
             Files.move(ledger, files.resolve("lost"));
             Files.createFile(ledger);
             cluster.handle.processes().resume(twins);
+=======
+            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("ledger"));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
             assertThat(cluster.run("backup", to("saved")).err())
                     .contains("cannot be read")
@@ -329,7 +337,6 @@ class BackupTest {
     void theNoteOfAnUnfinishedCommandIsInThePartThatIsNotCopiedToOtherHosts() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.succeed("up");
-            // All three, since one that was still starting would have no pid on file by which to stop it.
             for (String member : List.of("funds-3", "funds-4", "funds-5")) {
                 Files.writeString(cluster.folder.path().resolve("jvm/" + member + ".options"), "-XX:Nonsense");
             }
@@ -339,6 +346,33 @@ class BackupTest {
             assertThat(cluster.folder.reload().path().resolve("adding-partition"))
                     .doesNotExist();
             assertThat(cluster.folder.dataDir("adding-partition")).exists();
+        }
+    }
+
+    @Test
+    void aForcedRecoveryOfTheOrderLogListsWhatOnlyItsLostMembersHad() throws IOException {
+        String kept;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--partitions=2", NO_RECORD)) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            kept = cluster.succeed("trades");
+            cluster.succeed("ready-to-stop", "order-2");
+            cluster.handle.processes().stop(List.of("order-2"));
+            Path lost = Files.writeString(
+                    files.resolve("later.csv"),
+                    OrderFile.COLUMNS
+                            + "\n0,1,new,999998,BTC-USD,buy,limit,gtc,1,1,\n0,2,new,999999,BTC-USD,sell,limit,ioc,1,1,\n");
+            cluster.succeed("send", "--file=" + lost);
+            assertThat(cluster.succeed("trades")).isNotEqualTo(kept);
+            loseDisks(cluster, List.of("order-0", "order-1"));
+
+            assertThat(String.join("\n", forceRecover(cluster))).contains(",999998,", ",999999,");
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(kept);
+            restored.succeed("venue open");
+            restored.trade(200);
+            restored.succeed("audit");
         }
     }
 

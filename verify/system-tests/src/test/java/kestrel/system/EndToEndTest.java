@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kestrel.cli.Invocation;
 import kestrel.cli.input.OrderFile;
 import kestrel.cluster.ClusterFolder;
@@ -52,17 +54,17 @@ class EndToEndTest {
                         0,1,new,3,X-USD,sell,limit,gtc,11,1000,
                         """))
                 .containsExactlyInAnyOrder(
-                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,,,,",
-                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,,,,",
-                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,,,,",
-                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,,,,");
+                        "1,1,accepted,,X-USD,,sell,10.5,10,,,,10,,,,,,",
+                        "1,1,resting,,X-USD,1,sell,10.5,10,,,,,,,,,,100",
+                        "1,2,rejected,off_tick,X-USD,,sell,,1,,,,,,,,,,",
+                        "1,3,rejected,insufficient_funds,X-USD,,sell,11,1000,,,,,,,,,,");
         // The maker's fill belongs in this file's reports too, though its account is on another connection.
         assertThat(send("0,2,new,1,X-USD,buy,limit,ioc,11,4,\n", "--connections=2"))
                 .containsExactlyInAnyOrder(
-                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,,,,",
-                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0,,,",
-                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0,,,",
-                        "2,1,done,filled,X-USD,2,buy,,,,,,,,,,");
+                        "2,1,accepted,,X-USD,,buy,11,4,,,,44,,,,,,",
+                        "2,1,fill,,X-USD,2,buy,10.5,4,1,taker,0.04,,0,,,,0,",
+                        "1,1,fill,,X-USD,2,sell,10.5,4,1,maker,0,,0,,,,0,",
+                        "2,1,done,filled,X-USD,2,buy,,,,,,,,,,,,");
         List<String> balances = balances();
         assertThat(balances).contains("1,X,96,90,6", "1,USD,42,42,0", "2,USD,958,958,0", "2,X,3.96,3.96,0");
         assertThat(balances).contains("0,X,0.04,0.04,0");
@@ -78,7 +80,7 @@ class EndToEndTest {
         assertThat(balances()).containsExactlyInAnyOrderElementsOf(balances);
         assertThat(succeed("orders")).isEqualTo(orders);
         assertThat(send("0,2,new,2,X-USD,buy,limit,ioc,11,1,\n"))
-                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0,,,");
+                .contains("2,2,fill,,X-USD,3,buy,10.5,1,2,taker,0.01,,0,,,,0,");
 
         assertThat(run("node", "funds-0").err()).contains("is held by another process");
         succeed("down");
@@ -198,9 +200,9 @@ class EndToEndTest {
         0,1,quote,3,X-USD,,,,,,,,11:2 10.5:2 12:2,
         """))
                 .contains(
-                        "1,2,done,off_tick,X-USD,2,,,,,,,,,,,",
-                        "1,3,accepted,,X-USD,,,,,,,,0,,,,6",
-                        "1,3,resting,,X-USD,3,sell,10.5,2,,,,,,,10.5,");
+                        "1,2,done,off_tick,X-USD,2,,,,,,,,,,,,,",
+                        "1,3,accepted,,X-USD,,,,,,,,0,,,,6,,",
+                        "1,3,resting,,X-USD,3,sell,10.5,2,,,,,,,10.5,,,300");
         send("0,2,new,1,X-USD,buy,limit,ioc,11,2,\n");
 
         killCluster();
@@ -209,8 +211,8 @@ class EndToEndTest {
         assertThat(succeed("orders")).endsWith("quantity\n1,3,X-USD,sell,11,2\n1,3,X-USD,sell,12,2\n");
         assertThat(send("0,1,cancel,4,X-USD,,,,,,3\n0,2,new,2,X-USD,buy,limit,ioc,12,4,\n"))
                 .contains(
-                        "1,0,pulled,,X-USD,7,,,,,,,,,protection,,",
-                        "1,3,done,cancelled,X-USD,7,sell,12,,,,,,,protection,12,");
+                        "1,0,pulled,,X-USD,7,,,,,,,,,protection,,,,",
+                        "1,3,done,cancelled,X-USD,7,sell,12,,,,,,,protection,12,,,");
         assertThat(succeed("history", "--account=1", "--order=3"))
                 .contains(
                         ",quote,,X-USD,3,3,sell,,12,2,",
@@ -221,6 +223,7 @@ class EndToEndTest {
     }
 
     @Test
+<<<<<<< HEAD
     void aQuoteSharesTheRejectionOfItsProtect() throws IOException {
         upAndFund();
 
@@ -232,6 +235,28 @@ class EndToEndTest {
         """))
                 .contains("1,2,rejected,off_lot,X-USD,,,,,,,,,,,,", "1,4,rejected,bad_time,X-USD,,,,,,,,,,,,");
         assertThat(succeed("orders")).hasLineCount(1);
+=======
+    void stopsSurviveKillingEveryProcessAndSendWaitsForAllOfACascadeInPieces() throws IOException {
+        upAndFund();
+        succeed("deposit", "--file=" + file("account,asset,amount\n1,X,1000\n2,USD,10000\n3,X,1\n"), "--batch=more");
+        String stops = IntStream.rangeClosed(1, 1000)
+                .mapToObj(id -> "0,1,new," + id + ",X-USD,sell,stop_market,,,1,,10\n")
+                .collect(Collectors.joining());
+        assertThat(sendUnder(OrderFile.COLUMNS + ",stop_price\n", stops + "0,2,new,1,X-USD,buy,limit,gtc,10,1001,,\n"))
+                .anyMatch(row -> row.startsWith("1,7,waiting,,X-USD,7,sell,,1,"));
+
+        killCluster();
+        succeed("up");
+
+        assertThat(succeed("orders")).contains("\n1,7,X-USD,sell,,1\n");
+        assertThat(succeed("orders", "--stop-prices")).contains("\n1,7,X-USD,sell,,1,10\n");
+        assertThat(send("0,3,new,1,X-USD,sell,market,,,1,\n", "--connections=2"))
+                .filteredOn(row -> row.contains(",fill,"))
+                .hasSize(2 * 1001);
+        assertThat(succeed("history", "--account=1", "--order=7"))
+                .containsSubsequence(",waiting,,X-USD,7,", ",10\n", ",triggered,,X-USD,1009,", ",fill,,X-USD,1009,");
+        succeed("audit");
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private Path upAndFund(String... options) throws IOException {
@@ -249,7 +274,9 @@ class EndToEndTest {
 
     private List<String> sendUnder(String header, String rows, String... options) throws IOException {
         Path reports = scratch.resolve("reports.csv");
-        String json = succeed("send", with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json"));
+        String json = succeed(
+                "send",
+                with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json", "--all-columns"));
         assertThat(JsonMapper.shared().readTree(json).get("sent").asLong())
                 .isEqualTo(rows.lines().count());
         return Files.readAllLines(reports).stream()

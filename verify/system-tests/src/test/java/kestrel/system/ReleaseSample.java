@@ -51,8 +51,18 @@ class ReleaseSample {
     /** Holds the custodian's key. Samples from before 0.3.0 have none, and no collar. */
     static final String BANK = "bank";
 
+<<<<<<< HEAD
     /** Starts the names of the pairs whose orders are all levels of ladders. */
     static final String QUOTED = "QUOTED";
+=======
+    /**
+     * Pairs with this prefix and the numbers 1 and 2 are in an auction, whose uncross will fill a quote, trip its maker's
+     * protection and trigger a stop. Samples from before 0.6.0 have none.
+     */
+    static final String AUCTIONED = "CALL";
+
+    static final String QUOTER = "16";
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /** More than one entry of a shard's log holds. */
     private static final int SWEPT_ORDERS = 4500;
@@ -67,6 +77,10 @@ class ReleaseSample {
             "pair list",
             "account frozen",
             "venue show",
+            "fees list",
+            "account list",
+            "orders --stop-prices",
+            "orders --closed --account=16",
             "statement --account=3");
 
     /** Small limits, so that the folder has snapshots, trimmed logs and an archive. */
@@ -236,6 +250,32 @@ class ReleaseSample {
         assertThat(invoke("withdraw --batch=out" + round + " --file=" + withdrawals)
                         .out())
                 .contains("1 of 2");
+        useMakersRecords(round);
+    }
+
+    /** Fee classes, firms, a relisting, a delisting, a breaker, quotes, stops and an auction. */
+    private void useMakersRecords(int round) throws IOException {
+        String pair = AUCTIONED + round;
+        run("fees class makers%d --maker-bps=-1 --taker-bps=3".formatted(round));
+        run("account set 15-16 --fee-class=makers%1$d --firm=house%1$d".formatted(round));
+        run("pair add GONE%d --base=ETH --quote=USD --tick-size=1 --lot-size=1".formatted(round));
+        run("pair delist GONE" + round);
+        run("pair add " + pair + " --base=ETH --quote=USD --tick-size=5 --lot-size=1 --taker-fee-bps=9");
+        sendOn(pair, round, """
+                0,16,quote,#0001,@,,,,,,,100:2,105:2,,,
+                0,17,new,#0002,@,sell,limit,ioc,100,1,,,,,,
+                """);
+        run("pair relist " + pair + " --tick-size=1");
+        run("pair protect " + pair + " --breaker-bps=5000");
+        sendOn(pair, round, """
+                0,16,protect,#0003,@,,,,,1,,,,60000,,
+                0,16,protect,#0004,@,,,,,,,,,60000,100000,
+                0,16,quote,#0005,@,,,,,,,99:2 80:1,110:2,,,
+                0,18,new,#0006,@,sell,stop_limit,gtc,90,1,,,,,,99
+                0,19,new,#0007,@,buy,limit,gtc,90,1,,,,,,
+                """);
+        run("pair state " + pair + " auction");
+        sendOn(pair, round, "0,17,new,#0008,@,sell,limit,gtc,99,2,,,,,,\n");
     }
 
     /** Leaves a ladder with a used limit by value, one that was pulled, a breaker's past pause, an uncross and an auction. */
@@ -281,12 +321,24 @@ class ReleaseSample {
         }
     }
 
+    private void sendOn(String pair, int round, String rows) throws IOException {
+        send("bids,asks,window_ms,value,stop_price", rows.replace("@", pair).replace("#", String.valueOf(round)));
+    }
+
     private void send(String rows) throws IOException {
+<<<<<<< HEAD
         send(",max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms", rows);
     }
 
     private void send(String moreColumns, String rows) throws IOException {
         String header = OrderFile.COLUMNS + moreColumns + "\n";
+=======
+        send("max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms", rows);
+    }
+
+    private void send(String moreColumns, String rows) throws IOException {
+        String header = OrderFile.COLUMNS + "," + moreColumns + "\n";
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Path orders = Files.writeString(work.resolve("orders.csv"), header + rows);
         run("send --file=" + orders);
         Files.delete(orders);

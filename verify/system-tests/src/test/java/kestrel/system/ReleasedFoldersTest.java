@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -23,7 +25,9 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.Credential;
 import kestrel.log.Segments;
+import kestrel.platform.Address;
 import kestrel.system.doors.FixPeer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,12 +41,18 @@ class ReleasedFoldersTest {
     /** The sample's account with a timer of an hour. */
     private static final long TIMED = 22;
 
-    private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
+    /** But for those of an added partition's members, which the log keeps. */
+    private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:(?!32[1-7]\\d\\d)\\d+");
 
     private static final List<String> MONEY = List.of("trades", "balances", "orders");
 
     /** The first sample has no backup, sessions or controls. */
     private static final String FOLDER_ONLY = "0.1.0.zip";
+
+    /** Written by {@code keep-partitions-sample}. Opening one gives it an order log. */
+    private static final String PARTITIONS = "-partitions.zip";
+
+    private static final int ORDER_LOG_PORTS = 6;
 
     private static final String BEYOND_COLLAR = "999998," + ReleaseSample.COLLARED + ",buy,limit,ioc,200,1";
 
@@ -82,7 +92,11 @@ class ReleasedFoldersTest {
             if (!release.endsWith(FOLDER_ONLY)) {
                 assertThat(succeed("deposit --batch=first --file=" + work.resolve(ReleaseSample.DEPOSITS), cluster))
                         .contains("an earlier run had decided 90");
-                resumeSessions(ClusterFolder.open(cluster));
+                if (release.toString().endsWith(PARTITIONS)) {
+                    findSessionsInEveryPartition(ClusterFolder.open(cluster));
+                } else {
+                    resumeSessions(ClusterFolder.open(cluster));
+                }
             }
             if (Files.exists(ClusterFolder.open(cluster).keyFile(ReleaseSample.BANK))) {
                 assertThat(ReleaseSample.wire(ClusterFolder.open(cluster))).contains("\"repeated\":true");
@@ -92,9 +106,28 @@ class ReleasedFoldersTest {
                 assertThat(succeed("history --account=2 --order=999998", cluster))
                         .contains("price_collar");
             }
+            if (hasMakersRecords()) {
+                endAuctions(cluster);
+            }
             succeed("audit", cluster);
         } finally {
             succeed("down", cluster);
+        }
+    }
+
+    /** From 0.6.0 on. Its orders also have public ids. */
+    private boolean hasMakersRecords() {
+        return Files.exists(work.resolve("fees list" + ReleaseSample.EXPECTED));
+    }
+
+    /** The quote's bid fills, its protection pulls its other levels, and the stop sells to the next bid. */
+    private static void endAuctions(Path cluster) {
+        for (String pair : List.of(ReleaseSample.AUCTIONED + 1, ReleaseSample.AUCTIONED + 2)) {
+            succeed("pair state " + pair + " open", cluster);
+            TestCluster.await(() -> !succeed("orders", cluster).contains(pair));
+            assertThat(succeed("trades", cluster))
+                    .containsPattern(pair + ",2,.*,99,2,")
+                    .containsPattern(pair + ",3,.*,90,1,");
         }
     }
 
@@ -126,6 +159,7 @@ class ReleasedFoldersTest {
         String events = shardLogs(restored);
         for (String order : expected("orders").stream().skip(1).toList()) {
             String[] columns = order.split(",", -1);
+<<<<<<< HEAD
             String cancelled = columns[2].startsWith(ReleaseSample.QUOTED)
                     ? "account=%s .* ended=[^]]*#%s %s \\d+@%s cancelled"
                             .formatted(columns[0], columns[1], columns[3], columns[4])
@@ -152,6 +186,14 @@ class ReleasedFoldersTest {
             succeed("audit", restored);
         } finally {
             succeed("down", restored);
+=======
+            if (columns[0].equals(ReleaseSample.QUOTER) && columns[2].startsWith(ReleaseSample.AUCTIONED)) {
+                // A quote's levels have no records of their own.
+                continue;
+            }
+            String cancelled = "done account=" + columns[0] + " id=" + columns[1] + " cancelled";
+            assertThat(events.contains(cancelled)).as(cancelled).isTrue();
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 
@@ -197,6 +239,10 @@ class ReleasedFoldersTest {
         try (FixPeer peer = ReleaseSample.fixPeer(folder)) {
             peer.nextOut = 3;
             peer.logOn(0, "|789=2").expect("34=2|43=Y|150=0|11=" + ReleaseSample.BID);
+            Map<Integer, String> fill;
+            do {
+                fill = peer.expect("43=Y|150=F" + (hasMakersRecords() ? "" : "|198="));
+            } while (!fill.containsKey(636));
         }
         List<Report> reports = new CopyOnWriteArrayList<>();
         ClientOptions options = ReleaseSample.watcher(folder)
@@ -211,6 +257,16 @@ class ReleasedFoldersTest {
         assertThat(reports).map(report -> report.event).containsExactly(Event.FILL);
     }
 
+    private static void findSessionsInEveryPartition(ClusterFolder folder) throws IOException {
+        Credential key = Credential.readPrivate(folder.keyFile("bidder"));
+        for (int session = 0; session < 6; session++) {
+            try (FixPeer peer = new FixPeer(folder, key, "FIRM-" + session, "KESTREL")) {
+                peer.nextOut = 3;
+                peer.logOn(0, "|789=2").expect("34=2|43=Y|150=0|11=bid-" + session);
+            }
+        }
+    }
+
     private void unpack(Path release) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(release);
                 Stream<Path> files = Files.walk(zip.getPath("/"))) {
@@ -221,13 +277,16 @@ class ReleasedFoldersTest {
         }
     }
 
-    /** A new cluster of the same shape lists as many addresses. */
+    /** A new cluster of a larger shape lists enough addresses. An order log takes those below the first. */
     private void takeFreePorts(Path cluster) throws IOException {
         Path fresh = work.resolve("fresh");
-        succeed("init --test --shards=2 --matching=2 --gateways=1", fresh);
+        succeed("init --test --partitions=4 --shards=2 --matching=2 --gateways=1", fresh);
         Iterator<String> free = ADDRESS.matcher(Files.readString(fresh.resolve("cluster.toml")))
                 .results()
                 .map(MatchResult::group)
+                .sorted(Comparator.comparingInt(
+                        address -> Address.parse(address).port()))
+                .skip(ORDER_LOG_PORTS)
                 .iterator();
         Path file = cluster.resolve("cluster.toml");
         Files.writeString(file, ADDRESS.matcher(Files.readString(file)).replaceAll(_ -> free.next()));

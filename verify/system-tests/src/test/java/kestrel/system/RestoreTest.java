@@ -3,18 +3,33 @@ package kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
-import kestrel.pipeline.spec.Role;
+import kestrel.log.Folder;
+import kestrel.log.LoneFile;
+import kestrel.log.Segments;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Side;
+import kestrel.protocol.Stamp;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
+import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +37,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** A restore replays all that followed its backup, whatever was done to the cluster meanwhile, and leaves a sound venue. */
 @Timeout(600)
 class RestoreTest {
+    // Columns of `trades`.
+    private static final int PAIR = 0;
+    private static final int TAKER = 4;
+    private static final int TIME = 8;
+
     @TempDir
     Path files = Path.of("");
 
@@ -47,7 +67,8 @@ class RestoreTest {
 
         assertThat(restore("whole").err()).doesNotContain("left out", "a gap");
         try (TestCluster restored = open("whole")) {
-            assertThat(restored.folder.members(Role.FUNDS)).hasSize(9);
+            assertThat(restored.folder.spec().groups()).containsExactly(0, 1, 2, ClusterSpec.ORDER);
+            restored.succeed("up");
             assertHoldsAndTrades(restored, trades);
         }
 
@@ -55,8 +76,20 @@ class RestoreTest {
         ClusterFolder.deleteTree(files.resolve("old/archive/funds-1"));
         assertThat(restore("forked").err()).contains("the archive of funds-1 ends at", "are left out");
         try (TestCluster restored = open("forked")) {
-            assertThat(restored.folder.members(Role.FUNDS)).hasSize(6);
-            assertHoldsAndTrades(restored, beforeSplits);
+            assertThat(restored.folder.spec().groups()).containsExactly(0, 1, ClusterSpec.ORDER);
+            restored.succeed("up");
+            // Partition 0's first orders may have reached the order log before any batch of partition 1.
+            String kept = restored.succeed("trades");
+            assertThat(kept).startsWith(beforeSplits);
+            byPair(kept)
+                    .forEach((pair, rows) ->
+                            assertThat(byPair(trades).get(pair)).startsWith(rows.toArray(String[]::new)));
+            try (BlockingClient client = connect(restored)) {
+                Listing listing = client.venue().listing();
+                assertThat(kept.substring(beforeSplits.length()).lines())
+                        .allMatch(row -> listing.partitionOf(Long.parseLong(column(row, TAKER))) == 0);
+            }
+            assertHoldsAndTrades(restored, kept);
         }
     }
 
@@ -68,8 +101,7 @@ class RestoreTest {
             old.trade(200);
             // Both partitions have then taken results since the backup.
             old.succeed("balances");
-            try (BlockingClient bank = BlockingClient.connect(
-                    old.folder.clientOptions(old.folder.operator(), 0), Duration.ofMinutes(3), _ -> {})) {
+            try (BlockingClient bank = connect(old)) {
                 Listing listing = bank.venue().listing();
                 long account = listing.partitionOf(1) == 0 ? 1 : 2;
                 old.handle.processes().stop(List.of("funds-3", "funds-4", "funds-5"));
@@ -85,6 +117,54 @@ class RestoreTest {
             assertThat(restored.succeed("ledger")).contains(",payout");
             restored.succeed("audit");
         }
+    }
+
+    @Test
+    void aKeptOrderWhosePlaceInTheOrderLogIsLostDoesNotTrade() throws IOException {
+        OptionalLong seller = restoreUnorderedSell();
+        for (int scene = 2; seller.isEmpty(); scene++) {
+            assertThat(scene).as("every restore left the order out").isLessThanOrEqualTo(8);
+            files = Files.createDirectory(files.resolve("again"));
+            seller = restoreUnorderedSell();
+        }
+
+        try (TestCluster restored = open("restored")) {
+            restored.succeed("up");
+            try (BlockingClient client = connect(restored)) {
+                assertThat(client.fate(seller.getAsLong(), 2).outcome()).isEqualTo(Outcome.STALE);
+            }
+            assertThat(restored.succeed("trades").lines()).hasSize(1);
+            assertThat(restored.succeed("orders").lines()).hasSize(1);
+            restored.succeed("audit");
+        }
+    }
+
+    /** Returns the seller, unless the restore says that it left the sell out, which may rest on what was cut off. */
+    private OptionalLong restoreUnorderedSell() throws IOException {
+        long seller;
+        long micros;
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2")) {
+            old.upAndFund();
+            try (BlockingClient client = connect(old)) {
+                Listing listing = client.venue().listing();
+                int pair = listing.pairs().getFirst().id();
+                seller = listing.partitionOf(1) == 1 ? 1 : 2;
+                client.send(new Request().limit(3, 1, pair, Side.BUY, TimeInForce.GTC, 10_000, 100), 0);
+                client.drain();
+                old.succeed("backup", "--to=" + files.resolve("backup"));
+                Request sell = new Request().limit(seller, 2, pair, Side.SELL, TimeInForce.GTC, 10_000, 100);
+                client.send(sell.with(RequestOptions.NONE.withOnce()), 0);
+                client.drain();
+            }
+            micros =
+                    Long.parseLong(column(old.succeed("trades").lines().toList().get(1), TIME));
+            old.succeed("down");
+        }
+        cutArchive("funds-order", micros);
+        cutArchive("funds-0", micros + 1);
+        cutArchive("funds-1", micros + 1);
+
+        return restore("restored").err().contains("are left out") ? OptionalLong.empty() : OptionalLong.of(seller);
     }
 
     @Test
@@ -182,13 +262,49 @@ class RestoreTest {
     }
 
     private static void assertHoldsAndTrades(TestCluster restored, String trades) {
-        restored.succeed("up");
         assertThat(restored.succeed("trades")).isEqualTo(trades);
         assertThat(restored.succeed("orders").lines()).hasSize(1);
         restored.succeed("venue open");
         restored.trade(200);
         assertThat(restored.succeed("trades")).startsWith(trades).isNotEqualTo(trades);
         restored.succeed("audit");
+    }
+
+    /** Leaves the old venue's archive of a log only the entries from before a time. */
+    private void cutArchive(String service, long micros) throws IOException {
+        Path dir = files.resolve("old/archive").resolve(service);
+        Folder log = new Folder(
+                new FolderDisk(dir),
+                "",
+                ClusterFolder.open(files.resolve("old")).file().id());
+        Segments segments = new Segments(log);
+        for (long start : segments.starts()) {
+            long[] end = {start};
+            var _ = LoneFile.readSegment(log, segments.path(start), (entry, _) -> {
+                end[0] = Stamp.micros(entry.stamp()) < micros ? entry.end() : end[0];
+            });
+            Path segment = dir.resolve(segments.path(start));
+            if (end[0] == start) {
+                Files.delete(segment);
+            } else {
+                try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                    file.truncate(Segments.HEADER_BYTES + end[0] - start);
+                }
+            }
+        }
+    }
+
+    private static Map<String, List<String>> byPair(String trades) {
+        return trades.lines().skip(1).collect(Collectors.groupingBy(row -> column(row, PAIR)));
+    }
+
+    private static String column(String row, int index) {
+        return row.split(",", -1)[index];
+    }
+
+    private static BlockingClient connect(TestCluster cluster) {
+        return BlockingClient.connect(
+                cluster.folder.clientOptions(cluster.folder.operator(), 0), Duration.ofMinutes(3), _ -> {});
     }
 
     private Invocation restore(String name, String... options) {

@@ -48,7 +48,7 @@ public final class Closing {
                 trade.takerOrder,
                 trade.price,
                 trade.quantity,
-                trade.makerFee,
+                trade.makerFee - trade.rebate,
                 trade.takerFee);
     }
 
@@ -76,6 +76,16 @@ public final class Closing {
         if (order.level()) {
             Level level = new Level(Terms.of(order.side()), order.price(), order.quantity());
             state.openLevel(order.account(), order.clientOrderId(), order.pair(), level);
+            return;
+        }
+        if (order.state().stopPrice() != 0) {
+            Level terms = new Level(Terms.of(order.side()), order.price(), order.quantity());
+            state.openStop(
+                    order.account(),
+                    order.clientOrderId(),
+                    order.pair(),
+                    terms,
+                    order.state().stopPrice());
             return;
         }
         state.openOrder(

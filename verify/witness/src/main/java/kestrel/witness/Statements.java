@@ -57,7 +57,7 @@ public final class Statements {
         Order(Request placed) {
             tracked = placed.options.isTracked();
             expiresAt = placed.options.expiresAt();
-            state = new OrderState(placed.options.label(), placed.price, placed.quantity, 0, 0);
+            state = new OrderState(placed.options.label(), placed.price, placed.quantity, 0, 0, placed.stopPrice());
         }
     }
 
@@ -75,6 +75,16 @@ public final class Statements {
     private final List<ToldFate> fates = new ArrayList<>();
     private final List<ToldFills> fills = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
+    private final Map<Integer, Integer> origins = new HashMap<>();
+
+    /** The open orders of a pair that was relisted can be read under any of its ids. */
+    public void firstListedAs(int pair, int origin) {
+        origins.put(pair, origin);
+    }
+
+    private int originOf(int pair) {
+        return origins.getOrDefault(pair, pair);
+    }
 
     public void heard(Report report) {
         Id id = new Id(report.account, report.clientOrderId);
@@ -154,14 +164,17 @@ public final class Statements {
         OrderState was = order.state;
         long price = was.price();
         long total = was.total();
+        long stopPrice = report.event == Event.TRIGGERED ? 0 : was.stopPrice();
         if (request != null && ofRequest && request.action == Action.REPLACE && report.outcome != Outcome.CANCELLED) {
             price = request.price;
             total = request.quantity;
+            stopPrice = request.isStop() ? request.stopPrice() : stopPrice;
         }
         long lots = report.event == Event.FILL ? report.quantity : 0;
         long value = was.filledValue() + lots * report.price;
-        order.state = new OrderState(was.label(), price, total, was.filled() + lots, value);
+        order.state = new OrderState(was.label(), price, total, was.filled() + lots, value, stopPrice);
         boolean stated = order.tracked
+                || was.waits()
                 || (order.state.filled() > 0 && report.outcome != Outcome.FILLED)
                 || (request != null && ofRequest && request.options.isTracked());
         require(
@@ -213,8 +226,13 @@ public final class Statements {
         Order order = orders.get(place);
         if (order != null && order.tracked && !replace.options.label().isEmpty()) {
             OrderState was = order.state;
-            order.state =
-                    new OrderState(replace.options.label(), was.price(), was.total(), was.filled(), was.filledValue());
+            order.state = new OrderState(
+                    replace.options.label(),
+                    was.price(),
+                    was.total(),
+                    was.filled(),
+                    was.filledValue(),
+                    was.stopPrice());
             addVersion(done, place, order, replace.side);
         }
     }
@@ -237,7 +255,7 @@ public final class Statements {
         Map<Place, @Nullable OpenOrder> then = new HashMap<>();
         for (Version version : versions) {
             if (version.place.order.account == listing.account
-                    && (listing.pair == Request.ALL_PAIRS || listing.pair == version.place.pair)
+                    && (listing.pair == Request.ALL_PAIRS || originOf(listing.pair) == originOf(version.place.pair))
                     && listing.orders.cursor().covers(version.shard, version.position)) {
                 then.put(version.place, version.resting);
             }
@@ -289,6 +307,7 @@ public final class Statements {
                                     report.price,
                                     report.quantity,
                                     report.fee,
+                                    report.rebate,
                                     fill.reversed())),
                     fill + " is listed twice, or was reported as " + report);
         }

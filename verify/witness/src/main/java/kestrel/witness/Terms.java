@@ -56,6 +56,8 @@ public final class Terms {
             case BREAKER -> Phase.BREAKER;
             case SUSPENDED -> Phase.SUSPENDED;
             case REFERENCE -> Phase.REFERENCE;
+            case DELISTED -> Phase.DELISTED;
+            case RELISTED -> Phase.RELISTED;
         };
     }
 
@@ -65,7 +67,7 @@ public final class Terms {
             case OPEN, POST_ONLY -> Phase.UNCROSS;
             case AUCTION -> Phase.AUCTION;
             case CANCEL_ONLY, HALTED -> Phase.SUSPENDED;
-            case OTHER -> throw new IllegalArgumentException("a state of a later release");
+            case DELISTED, RELISTED, OTHER -> throw new IllegalArgumentException("no operator sets " + state);
         };
     }
 
@@ -100,7 +102,11 @@ public final class Terms {
             case PRICE_COLLAR -> Outcome.PRICE_COLLAR;
             case BELOW_MIN_VALUE -> Outcome.BELOW_MIN_VALUE;
             case BREAKER -> Outcome.BREAKER;
+            case WOULD_TRIGGER -> Outcome.WOULD_TRIGGER;
+            case WRONG_TYPE -> Outcome.WRONG_TYPE;
             case AUCTION -> Outcome.AUCTION;
+            case PAIR_DELISTED, PAIR_RELISTED -> Outcome.PAIR_ENDED;
+            case STALE -> Outcome.STALE;
             default -> throw new IllegalArgumentException("the checker has no outcome " + outcome);
         };
     }
@@ -114,6 +120,7 @@ public final class Terms {
                 QuoteOutcome.BAD_TERMS;
             case BELOW_MIN_VALUE, ABOVE_MAX_QUANTITY -> QuoteOutcome.SIZE;
             case STALE -> QuoteOutcome.STALE;
+            case PAIR_DELISTED, PAIR_RELISTED -> QuoteOutcome.PAIR_ENDED;
             case INSUFFICIENT_FUNDS -> QuoteOutcome.INSUFFICIENT_FUNDS;
             case TOO_MANY_ORDERS, RATE_LIMITED -> QuoteOutcome.KEY_LIMIT;
             default -> throw new IllegalArgumentException("no quote ends as " + outcome);
@@ -150,7 +157,9 @@ public final class Terms {
             case DISCONNECT, OPERATOR -> Removal.TIMER;
             case EXPIRY, EXPIRY_TIMER -> Removal.EXPIRY;
             case PROTECTION -> Removal.PROTECTION;
-            case VALUE_LIMIT, OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case VALUE_LIMIT -> Removal.VALUE_LIMIT;
+            case OTHER -> throw new IllegalArgumentException("a removal of a later release");
+            case PAIR_DELISTED, PAIR_RELISTED -> Removal.PAIR_ENDED;
         };
     }
 

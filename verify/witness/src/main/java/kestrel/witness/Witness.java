@@ -2,15 +2,19 @@ package kestrel.witness;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import kestrel.checker.History;
 import kestrel.checker.Liquidity;
 import kestrel.checker.Phase;
+import kestrel.checker.QuoteOutcome;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
@@ -18,6 +22,7 @@ import kestrel.client.TransferBatch;
 import kestrel.protocol.Action;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
@@ -26,16 +31,25 @@ import kestrel.protocol.Side;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
+import kestrel.protocol.operate.DelistPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetReference;
 import kestrel.protocol.operate.WithReference;
+import org.jspecify.annotations.Nullable;
 
 /** Records one thread's clients in a {@link History}. Orders and reports cost no allocation. */
 public final class Witness {
+    /** A second, less what the venue's logical time can gain on its clock. */
+    public static final long LATE_NANOS = 999_000_000;
+
     private final History history;
+    /** By account, the {@code pair_seq} of its last stop that entered. */
+    private final Map<Long, Long> lastTriggered = new HashMap<>();
 
     private final int pairs;
+    private final Memberships memberships;
+    private Predicate<Report> isLate = _ -> false;
 
     /** For clients that neither cancel all pairs at once nor set timers. */
     public Witness(History history) {
@@ -45,6 +59,12 @@ public final class Witness {
     public Witness(History history, int pairs) {
         this.history = history;
         this.pairs = pairs;
+        memberships = new Memberships(history);
+    }
+
+    /** A shard may end a request as stale only in a venue of several partitions, and after it has waited {@link #LATE_NANOS}. */
+    public void allowStaleIf(Predicate<Report> waitedSoLong) {
+        isLate = waitedSoLong;
     }
 
     /** Call it before a timer for the account is first set. */
@@ -75,6 +95,9 @@ public final class Witness {
         if (!request.isPlain()) {
             RequestOptions options = request.options;
             history.nextHas(options.once(), Terms.of(options.selfTrade()), options.expiresAt(), options.validUntil());
+            if (request.isPriced()) {
+                history.nextHasStop(request.stopPrice());
+            }
             if (request.isRetry()) {
                 history.nextIsRetry();
             }
@@ -99,8 +122,14 @@ public final class Witness {
             case MASS_CANCEL -> history.sentMassCancel(account, id, pair);
             case REMOVE -> throw new IllegalArgumentException("no client sends a removal");
             case QUOTE -> history.sentQuote(account, id, pair, Quotes.number(request), Terms.levels(request));
-            case PROTECT ->
-                history.sentProtect(account, id, pair, request.quantity, 1000 * request.get(OrderField.WINDOW_MILLIS));
+            case PROTECT -> {
+                long windowMicros = 1000 * request.get(OrderField.WINDOW_MILLIS);
+                if (request.get(OrderField.BY_VALUE) == 0) {
+                    history.sentProtect(account, id, pair, request.quantity, windowMicros);
+                } else {
+                    history.sentValueLimit(account, id, pair, request.quantity, windowMicros);
+                }
+            }
             case CANCEL -> history.sentCancel(account, id, pair, request.target);
             case REPLACE -> history.sentReplace(account, id, pair, request.target, request.price, request.quantity);
         }
@@ -110,13 +139,25 @@ public final class Witness {
     public void operating(Operation operation) {
         switch (operation) {
             case SetPairState move -> history.operatorAsked(move.pair(), Terms.of(move.state()), 0);
+            case DelistPair end -> history.listingEnds(end.pair(), 0, 0, 0);
             case SetReference reference -> history.operatorAsked(reference.pair(), Phase.REFERENCE, reference.ticks());
             case WithReference(SetPairState move, long ticks) -> {
                 operating(new SetReference(move.pair(), ticks));
                 operating(move);
             }
-            default -> {}
+            default -> memberships.set(operation, false);
         }
+    }
+
+    /** Call it before a pair is relisted, or is listed again. An auction goes on as a new one. */
+    public void relisting(int pair, int nextId, Pair terms) {
+        history.listingEnds(pair, nextId, terms.lotUnits(), terms.tickLotUnits());
+        history.operatorAsked(pair, Phase.AUCTION, 0);
+    }
+
+    /** Call it once an operation is known to have taken effect. */
+    public void operated(Operation operation) {
+        memberships.set(operation, true);
     }
 
     public void heard(Notice notice) {
@@ -134,6 +175,15 @@ public final class Witness {
 
     public void heard(Report report) {
         history.venueTimeIs(report.timeMicros);
+        if (report.request != null && !report.request.isPlain() && report.pairSeq != 0) {
+            memberships.heard(report, report.request);
+        }
+        if (report.rebate != 0 && report.event == Event.FILL) {
+            history.nextFillHasRebate(report.rebate);
+        }
+        if (report.event == Event.WAITING) {
+            history.nextHasStop(requireNonNull(report.order).stopPrice());
+        }
         if (report.level) {
             history.nextIsOfLevel(Terms.of(requireNonNull(report.side)), report.levelPrice);
         }
@@ -169,7 +219,7 @@ public final class Witness {
             case REFUSED -> history.refused(account, id, pair);
             case REJECTED -> history.rejected(account, id, pair, Terms.of(requireNonNull(report.reason)));
             case ACCEPTED -> history.accepted(account, id, pair, report.pairSeq, report.locked);
-            case RESTING ->
+            case RESTING, WAITING ->
                 history.resting(
                         account,
                         id,
@@ -195,13 +245,23 @@ public final class Witness {
             case UNKNOWN -> {}
             // The checker has it from whoever reversed the trade, as transfers.
             case REVERSAL -> {}
-            case PULLED -> history.pulled(account, pair, report.pairSeq);
+            case PULLED -> history.pulled(account, pair, report.pairSeq, Terms.of(requireNonNull(report.removal)));
+            case TRIGGERED -> {
+                lastTriggered.put(account, report.pairSeq);
+                history.triggered(account, id, pair, report.pairSeq);
+            }
         }
     }
 
     private void done(Report report, int pair) {
         Request request = report.request;
         Outcome outcome = requireNonNull(report.outcome);
+        boolean late = outcome == Outcome.STALE && !isPastItsDeadline(request);
+        // The checker judges whether a stop may end so as it enters.
+        boolean entering = lastTriggered.getOrDefault(report.account, -1L) == report.pairSeq;
+        if (late && !entering && !isLate.test(report)) {
+            throw new IllegalStateException("a request that cannot have been late ended as stale: " + report);
+        }
         if (report.level || request == null || (request.action != Action.QUOTE && request.action != Action.PROTECT)) {
             history.done(report.account, report.clientOrderId, pair, report.pairSeq, Terms.of(outcome));
         } else {
@@ -210,10 +270,18 @@ public final class Witness {
                     report.clientOrderId,
                     pair,
                     report.pairSeq,
-                    Terms.ofQuote(outcome),
+                    late ? QuoteOutcome.LATE : Terms.ofQuote(outcome),
                     Quotes.locked(request, Side.BUY),
                     Quotes.locked(request, Side.SELL));
         }
+    }
+
+    /** Of a stale request. A quote that funds finds so has a deadline, and locks nothing. */
+    private static boolean isPastItsDeadline(@Nullable Request request) {
+        return request != null
+                && request.action == Action.QUOTE
+                && request.options.validUntil() != 0
+                && Quotes.locked(request, Side.BUY) + Quotes.locked(request, Side.SELL) == 0;
     }
 
     /** Reads an account's balances, and records the answer. */

@@ -31,6 +31,7 @@ public final class Support {
                     FIX44Tags.CashOrderQty,
                     FIX44Tags.OrdType,
                     FIX44Tags.Price,
+                    FIX44Tags.StopPx,
                     FIX44Tags.Currency,
                     FIX44Tags.TimeInForce,
                     FIX44Tags.ExpireTime,

@@ -1,7 +1,7 @@
 package kestrel.fix.wire;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import kestrel.protocol.Bytes;
 
 /** A view of one field's bytes, a character for each, so that echoing it gives the same bytes. Reused. */
 public final class Value implements CharSequence {
@@ -48,6 +48,6 @@ public final class Value implements CharSequence {
 
     @Override
     public String toString() {
-        return new String(bytes, from, length, StandardCharsets.ISO_8859_1);
+        return Bytes.getAscii(bytes, from, length);
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
@@ -72,7 +73,8 @@ public final class LaneEntry {
         explain(
                 switch (operated.operation().kind()) {
                     case LIST_PAIR -> Notice.Change.LISTED;
-                    case SET_PAIR_STATE, SET_HALTED -> Notice.Change.STATE;
+                    case RELIST_PAIR -> Notice.Change.RELISTED;
+                    case SET_PAIR_STATE, SET_HALTED, DELIST_PAIR -> Notice.Change.STATE;
                     case SET_FEES -> Notice.Change.FEES;
                     default -> Notice.Change.TERMS;
                 });
@@ -84,6 +86,8 @@ public final class LaneEntry {
     }
 
     private void explain(Notice.Change change) {
+        // Its successor's notice says it all.
+        unexplained.removeIf(pair -> pair.state() == PairState.RELISTED);
         unexplained.forEach(pair -> events.add(new Notice.PairChanged(Stamp.micros(stamp), change, pair)));
         unexplained.clear();
     }

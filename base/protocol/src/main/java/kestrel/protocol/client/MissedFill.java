@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One side of a trade, taken from the ledger because its shard's log no longer has it.
  *
+ * @param rebate in units of the asset paid
  * @param limit the order's price in ticks when it traded, or zero for a market order
  * @param total the order's whole quantity in lots when it traded
  * @param filled how much of it had filled, this fill included, or zero for a trade of a release before 0.6.0
@@ -28,6 +29,7 @@ public record MissedFill(
         long price,
         long quantity,
         long fee,
+        long rebate,
         long limit,
         long total,
         long filled,
@@ -50,6 +52,7 @@ public record MissedFill(
                 trade.price,
                 trade.quantity,
                 trade.fee(side),
+                trade.rebate(side),
                 order.price(),
                 order.total(),
                 order.filled(),
@@ -70,6 +73,7 @@ public record MissedFill(
                 .varint(price)
                 .varint(quantity)
                 .varint(fee)
+                .varint(rebate)
                 .varint(limit)
                 .varint(total)
                 .varint(filled)
@@ -87,6 +91,7 @@ public record MissedFill(
                 in.varint(),
                 in.code(SIDES),
                 in.flag(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),

@@ -15,7 +15,9 @@ public sealed interface Notice extends LaneEvent {
         STATE,
         FEES,
         /** Any other of its terms. */
-        TERMS
+        TERMS,
+        /** It has a new tick or lot, and with them a new id. */
+        RELISTED
     }
 
     /** It has all the pair's terms after the change. */

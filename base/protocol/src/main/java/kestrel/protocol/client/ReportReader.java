@@ -1,6 +1,7 @@
 package kestrel.protocol.client;
 
 import java.util.Objects;
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
 import kestrel.protocol.LadderChange;
@@ -8,6 +9,7 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.OrderStates;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PhaseChange;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.Side;
@@ -32,8 +34,10 @@ public final class ReportReader {
     public Side side = Side.BUY;
     public long price;
     public long quantity;
+    public long publicId;
     public long tradeSeq;
     public long fee;
+    public long rebate;
     public long makerAccount;
     public long makerOrder;
     public long makerTotal;
@@ -49,8 +53,10 @@ public final class ReportReader {
     public final LadderChange ladder = new LadderChange();
 
     private boolean levelIsNext;
+    private long nextRebate;
 
     private @Nullable Detail detail;
+    private @Nullable CascadeMark cascade;
     private Notice.@Nullable PhaseChanged phase;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
@@ -95,8 +101,11 @@ public final class ReportReader {
                 madeTrade = !inUncross || in.flag();
                 uncrossMicros = inUncross ? in.varint() : 0;
             }
-            case LATER, PHASE, LADDER -> kind = readLater(in.blob(Decoder.lenient()));
-            case RESTING -> quantity = in.varint();
+            case LATER, PHASE, LADDER, CASCADE -> kind = readLater(in.blob(Decoder.lenient()));
+            case RESTING -> {
+                quantity = in.varint();
+                publicId = (firstByte & ReportRecord.KEPT_PLACE) != 0 ? in.signed() : PublicIds.ofOrder(pairSeq);
+            }
             case DONE -> {
                 subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
                 outcome = in.openCode(OUTCOMES);
@@ -107,6 +116,10 @@ public final class ReportReader {
             }
         }
         return kind;
+    }
+
+    public CascadeMark cascade() {
+        return Objects.requireNonNull(cascade);
     }
 
     public Notice.PhaseChanged phase() {
@@ -132,10 +145,21 @@ public final class ReportReader {
             ladder.read(blob);
             return ReportRecord.LADDER;
         }
+        if (kind == ReportRecord.CASCADE_KIND) {
+            cascade = CascadeMark.read(blob);
+            return ReportRecord.CASCADE;
+        }
         levelIsNext |= kind == ReportRecord.LEVEL_KIND;
         if (kind == ReportRecord.DETAIL_KIND) {
             int code = blob.u8();
             detail = code < Detail.values().length ? Detail.values()[code] : null;
+        } else if (kind == ReportRecord.REBATE_KIND) {
+            nextRebate = blob.varint();
+        } else if (kind == ReportRecord.MAKER_KIND) {
+            makerAccount = blob.varint();
+            makerOrder = blob.varint();
+            makerIsLevel = false;
+            inUncross = false;
         }
         return ReportRecord.LATER;
     }
@@ -145,5 +169,7 @@ public final class ReportReader {
         price = in.varint();
         quantity = in.varint();
         fee = in.varint();
+        rebate = nextRebate;
+        nextRebate = 0;
     }
 }

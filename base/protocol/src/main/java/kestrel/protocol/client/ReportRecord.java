@@ -21,7 +21,9 @@ public enum ReportRecord {
     /** One of those kinds: a {@link Notice.PhaseChanged}. */
     PHASE,
     /** Another: a {@link kestrel.protocol.LadderChange}. */
-    LADDER;
+    LADDER,
+    /** Another: a {@link kestrel.protocol.CascadeMark}. */
+    CASCADE;
 
     /** Another of them: the {@link kestrel.protocol.Detail} of the next {@code done}. */
     static final int DETAIL_KIND = 0;
@@ -31,6 +33,14 @@ public enum ReportRecord {
     /** Says that the next maker's fill, and its {@code done}, are a level's. */
     static final int LEVEL_KIND = 65;
 
+    static final int CASCADE_KIND = 66;
+
+    /** The rebate of the next maker's fill. */
+    static final int REBATE_KIND = 80;
+
+    /** The account and the order that the next maker's {@code done} ends, if that follows no fill. */
+    static final int MAKER_KIND = 81;
+
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
 
@@ -39,6 +49,9 @@ public enum ReportRecord {
 
     /** On a maker's fill: it is of an uncross, where it stands for either side. Whether it made the trade follows, and the time. */
     static final int IN_UNCROSS = 1 << 7;
+
+    /** On a resting order: it has kept its place, and its public id follows. */
+    static final int KEPT_PLACE = 1 << 6;
 
     static final int SELL = 1 << 5;
     static final int SUBJECT_SHIFT = 6;

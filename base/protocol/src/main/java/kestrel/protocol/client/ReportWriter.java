@@ -1,11 +1,13 @@
 package kestrel.protocol.client;
 
+import kestrel.protocol.CascadeMark;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PlainResult;
+import kestrel.protocol.PublicIds;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
 import kestrel.protocol.ResultReader;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReportWriter {
     private static final int RESTING_BYTE = ReportRecord.RESTING.firstByte(Side.BUY);
     private static final int DONE_BYTE = ReportRecord.DONE.firstByte(Side.BUY);
+
+    private static final int NO_LABEL = 0;
 
     private final RequestCodec codec = RequestCodec.forAccepted();
     private final Encoder scratch = new Encoder(0);
@@ -62,7 +66,7 @@ public final class ReportWriter {
                 pairSeq = result.pairSeq;
             }
             case TRADE -> takerFill(result);
-            case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
+            case RESTING -> resting(result);
             default -> done(result);
         }
     }
@@ -73,8 +77,34 @@ public final class ReportWriter {
         result.copyTo(codec, RESTING_BYTE, DONE_BYTE, out);
     }
 
-    /** The reader's current trade, or its maker's {@code done}, for the maker. */
+    /** The same bytes as for the reader's {@link ResultReader#plainTrade} by the general way. */
+    public void plainTradeForTaker(ResultReader result) {
+        Request taker = result.request;
+        out.u8(OrderState.OF_REQUESTER).u8(NO_LABEL).varint(taker.price).varint(taker.quantity);
+        result.plainTrade.copyForTaker(ReportRecord.TAKER_FILL.firstByte(taker.side), out);
+    }
+
+    /** The same for the maker, with its {@code done}. */
+    public void plainTradeForMaker(ResultReader result) {
+        Side side = result.request.side.opposite();
+        nameCause(result);
+        out.u8(OrderState.OF_MAKER).u8(NO_LABEL);
+        result.plainTrade.copyForMaker(ReportRecord.MAKER_FILL.firstByte(side) | ReportRecord.WITH_TOTAL, out);
+        done(side, Subject.MAKER, Outcome.FILLED);
+    }
+
+    /** The reader's current trade, or a {@code done} that {@link ResultReader#endsOthersOrder}, for the maker. */
     public void forMaker(LaneRecord kind, ResultReader result) {
+        if (kind == LaneRecord.DONE && result.subject == Subject.OWN_MAKER) {
+            nameCause(result);
+            later(scratch.clear()
+                    .u8(ReportRecord.MAKER_KIND)
+                    .varint(result.account)
+                    .varint(result.clientOrderId));
+            state(OrderState.OF_MAKER, result.states.requester);
+            done(result.side, Subject.MAKER, result.outcome);
+            return;
+        }
         if (kind != LaneRecord.TRADE) {
             state(OrderState.OF_MAKER, result.states.maker);
             done(result);
@@ -82,6 +112,9 @@ public final class ReportWriter {
         }
         nameCause(result);
         markLevel(result.trade.makerIsLevel);
+        if (result.trade.rebate != 0) {
+            later(scratch.clear().u8(ReportRecord.REBATE_KIND).varint(result.trade.rebate));
+        }
         state(OrderState.OF_MAKER, result.states.maker);
         Trade trade = result.trade;
         TradeTotals totals = trade.totals;
@@ -132,6 +165,11 @@ public final class ReportWriter {
         later(scratch);
     }
 
+    public void cascade(CascadeMark mark) {
+        highestPair = Math.max(highestPair, mark.pair());
+        later(mark.write(scratch.clear().u8(ReportRecord.CASCADE_KIND)));
+    }
+
     private void markLevel(boolean isLevel) {
         if (isLevel) {
             later(scratch.clear().u8(ReportRecord.LEVEL_KIND));
@@ -148,6 +186,15 @@ public final class ReportWriter {
             highestPair = Math.max(highestPair, pair);
             pairSeq = result.pairSeq;
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
+        }
+    }
+
+    private void resting(ResultReader result) {
+        int firstByte = ReportRecord.RESTING.firstByte(result.side);
+        if (result.publicId == PublicIds.ofOrder(result.pairSeq)) {
+            out.u8(firstByte).varint(result.quantity);
+        } else {
+            out.u8(firstByte | ReportRecord.KEPT_PLACE).varint(result.quantity).signed(result.publicId);
         }
     }
 

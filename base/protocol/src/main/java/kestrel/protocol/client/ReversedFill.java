@@ -44,6 +44,7 @@ public record ReversedFill(
                 match.price(),
                 match.quantity(),
                 received.fee(),
+                (side == Side.BUY ? reversal.quote() : reversal.base()).rebate(),
                 true);
         ReverseTrade.Orders orders = match.orders();
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();

@@ -12,6 +12,7 @@ import kestrel.protocol.ledger.LedgerTrade;
  * @param price in ticks
  * @param quantity in lots
  * @param fee in units of the asset received
+ * @param rebate in units of the asset paid
  * @param reversed whether an operator has undone the trade since
  */
 public record Fill(
@@ -24,11 +25,12 @@ public record Fill(
         long price,
         long quantity,
         long fee,
+        long rebate,
         boolean reversed) {
     /** Leaves out {@link #reversed}. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).varint(tradeSeq);
-        out.code(side).flag(maker).varint(price).varint(quantity).varint(fee);
+        out.code(side).flag(maker).varint(price).varint(quantity).varint(fee).varint(rebate);
     }
 
     public static Fill read(Decoder in) {
@@ -39,6 +41,7 @@ public record Fill(
                 in.varint(),
                 in.code(Side.values()),
                 in.flag(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -56,10 +59,11 @@ public record Fill(
                 trade.price,
                 trade.quantity,
                 trade.fee(side),
+                trade.rebate(side),
                 reversed);
     }
 
     public Fill asReversed() {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, true);
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, true);
     }
 }

@@ -2,6 +2,7 @@ package kestrel.protocol.ledger;
 
 import java.util.Objects;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.FeeRates;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
@@ -74,7 +75,7 @@ public final class LedgerReader {
         }
         kind = KINDS[firstByte & LedgerWriter.KIND_MASK];
         switch (kind) {
-            case TRADE -> readTrade(firstByte, prefix);
+            case TRADE -> readTrade(firstByte, prefix, (levels & LedgerWriter.HAS_RATES) != 0);
             case TRANSFER -> transfers.read(firstByte, in, transfer);
             case PAIR -> pair = Pair.read(in);
             case OPERATION -> operated = Operated.read(in);
@@ -126,7 +127,7 @@ public final class LedgerReader {
         }
     }
 
-    private void readTrade(int firstByte, int prefix) {
+    private void readTrade(int firstByte, int prefix, boolean hasRates) {
         trade.makerPostOnly = (firstByte & LedgerWriter.MAKER_POST_ONLY) != 0;
         trade.takerSide = (firstByte & LedgerWriter.TAKER_SELLS) != 0 ? Side.SELL : Side.BUY;
         trade.takerMarket = (firstByte & LedgerWriter.TAKER_MARKET) != 0;
@@ -153,6 +154,9 @@ public final class LedgerReader {
         trade.inUncross = (prefix & LedgerWriter.IN_UNCROSS) != 0;
         trade.makerLimit = trade.inUncross ? in.varint() : trade.price;
         trade.uncrossMicros = trade.inUncross ? in.varint() : 0;
+        trade.makerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
+        trade.takerRates = hasRates ? in.varint() : FeeRates.OF_PAIR;
+        trade.rebate = hasRates ? in.varint() : 0;
     }
 
     private void readRequest() {

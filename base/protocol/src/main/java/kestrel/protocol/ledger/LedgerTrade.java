@@ -57,6 +57,14 @@ public final class LedgerTrade {
     public long takerTotal;
     public long takerFee;
 
+    /** The part of the taker's fee that goes to the maker. */
+    public long rebate;
+
+    /** The {@link kestrel.protocol.FeeRates} with which each order was accepted. */
+    public long makerRates;
+
+    public long takerRates;
+
     public final TradeTotals totals = new TradeTotals();
 
     /** If so, both orders were resting, the later counts as the taker, and both paid the maker's fee. */
@@ -96,6 +104,9 @@ public final class LedgerTrade {
         takerLimit = taker.market ? taker.locked : taker.price;
         takerTotal = taker.quantity;
         takerFee = trade.takerFee;
+        rebate = trade.rebate;
+        makerRates = trade.makerRates;
+        takerRates = trade.takerRates;
         totals.set(trade.totals);
         inUncross = trade.inUncross;
         makerLimit = inUncross ? trade.makerLimit : price;
@@ -139,10 +150,19 @@ public final class LedgerTrade {
         return side == takerSide ? takerFee : makerFee;
     }
 
-    /** Up to six: for each asset, its payer, its receiver net of the fee, and the fee account. */
+    /** In units of the asset that the side pays. */
+    public long rebate(Side side) {
+        return side == takerSide ? 0 : rebate;
+    }
+
+    /** Up to eight: for each asset, its payer, its receiver net of the fee, and the fee account, which then pays any rebate. */
     public void postings(PostingSink sink) {
         move(Side.BUY, quote, quoteUnits, sink);
         move(Side.SELL, base, baseUnits, sink);
+        if (rebate != 0) {
+            sink.post(Listing.FEE_ACCOUNT, receivedAsset(takerSide), -rebate);
+            sink.post(makerAccount, receivedAsset(takerSide), rebate);
+        }
     }
 
     private void move(Side payer, int asset, long units, PostingSink sink) {

@@ -1,6 +1,7 @@
 package kestrel.protocol.ledger;
 
 import kestrel.protocol.Encoder;
+import kestrel.protocol.FeeRates;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Side;
 import kestrel.protocol.Transfer;
@@ -13,7 +14,7 @@ import kestrel.protocol.operate.Operated;
  * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
  * maker post-only, taker sells, taker is a market order, and the taker's time in force (2). That leaves no room, so a trade with
  * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it, which also marks a trade of an uncross.
- * A trade with a quote's level has one more byte before that.
+ * A trade with a quote's level, or with a fee class's rates, has one more byte before that.
  */
 public final class LedgerWriter {
     static final int KIND_MASK = 3;
@@ -29,6 +30,7 @@ public final class LedgerWriter {
     static final int LEVELS = LedgerRecord.PAIR.ordinal() | 3 << 2;
     static final int MAKER_IS_LEVEL = 1 << 4;
     static final int TAKER_IS_LEVEL = 1 << 5;
+    static final int HAS_RATES = 1 << 6;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
@@ -60,8 +62,12 @@ public final class LedgerWriter {
                 && trade.pair == lastPair
                 && trade.pairSeq == lastPairSeq
                 && trade.tradeSeq == lastTradeSeq + 1;
-        if (trade.makerIsLevel || trade.takerIsLevel) {
-            start(LEVELS | (trade.makerIsLevel ? MAKER_IS_LEVEL : 0) | (trade.takerIsLevel ? TAKER_IS_LEVEL : 0));
+        boolean hasRates = (trade.makerRates | trade.takerRates) != FeeRates.OF_PAIR;
+        if (trade.makerIsLevel || trade.takerIsLevel || hasRates) {
+            start(LEVELS
+                    | (trade.makerIsLevel ? MAKER_IS_LEVEL : 0)
+                    | (trade.takerIsLevel ? TAKER_IS_LEVEL : 0)
+                    | (hasRates ? HAS_RATES : 0));
         }
         int totalsFlags = trade.totals.flags(trade.quantity);
         if (totalsFlags != 0 || trade.inUncross) {
@@ -85,6 +91,9 @@ public final class LedgerWriter {
         trade.totals.write(totalsFlags, out);
         if (trade.inUncross) {
             out.varint(trade.makerLimit).varint(trade.uncrossMicros);
+        }
+        if (hasRates) {
+            out.varint(trade.makerRates).varint(trade.takerRates).varint(trade.rebate);
         }
         lastPair = trade.pair;
         lastPairSeq = trade.pairSeq;

@@ -19,6 +19,7 @@ public final class ItemCodec {
     private static final int REVERSAL = 2;
     private static final int PAIR_NEWS = 3;
     private static final int AUCTION_NEWS = 4;
+    private static final int ORDER_NEWS = 5;
 
     private ItemCodec() {}
 
@@ -40,6 +41,10 @@ public final class ItemCodec {
             }
             case Reversal(int pair, long seq, long timeMicros, Print trade) ->
                 writePrint(trade, out.u8(REVERSAL).varint(pair).varint(seq).varint(timeMicros));
+            case OrderNews news -> {
+                out.u8(ORDER_NEWS).varint(news.pair()).varint(news.seq()).varint(news.timeMicros());
+                out.list(news.orders(), PublicOrder::write).flag(news.completesBook());
+            }
             case PairNews news -> news.notice().write(out.u8(PAIR_NEWS).varint(news.seq()));
             case AuctionNews(int pair, long seq, long timeMicros, PairState state, Auction auction) ->
                 auction.write(out.u8(AUCTION_NEWS)
@@ -80,6 +85,8 @@ public final class ItemCodec {
             case AUCTION_NEWS ->
                 new AuctionNews(
                         in.count(), in.varint(), in.varint(), in.openCode(PairState.values()), Auction.read(in));
+            case ORDER_NEWS ->
+                new OrderNews(in.count(), in.varint(), in.varint(), in.list(PublicOrder::read), in.flag());
             case PAIR_NEWS -> new PairNews(in.varint(), readChange(in));
             default -> throw new MalformedException("unknown market data " + type);
         };

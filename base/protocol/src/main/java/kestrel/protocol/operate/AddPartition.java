@@ -38,7 +38,7 @@ public record AddPartition(int from, int added, List<Enrolment> members) impleme
         Listing listing = venue.listing();
         Declined.unless(
                 !venue.sites().hasStandby(),
-                "a venue with a standby site has one funds partition; run kestrel standby detach --for-good first");
+                "a standby site cannot follow a new partition; run kestrel standby detach --for-good first");
         Declined.unless(venue.placement().pendingSplit() == null, "a funds partition is already being added");
         Declined.unless(
                 added == listing.partitions() && from >= 0 && from < added,

@@ -64,7 +64,7 @@ public record ChangeGuards(
 
     @Override
     public Operation settledIn(Listing listing) {
-        Protection now = Declined.unlessListed(listing, pair).protection();
+        Protection now = Declined.unlessLive(listing, pair).protection();
         return new SetProtection(
                 pair,
                 new Protection(

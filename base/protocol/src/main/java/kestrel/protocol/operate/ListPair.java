@@ -12,8 +12,9 @@ import kestrel.protocol.Protection;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
-/** Adds a pair, on the shard that has the fewest, isolated ones last. The id and shard of {@code terms} are not used. */
+/** Adds a pair, on the shard that has the fewest, isolated ones last. The id and shard of {@code terms} are not used. The name of a delisted pair brings that one back, on its shard and with its numbers. */
 public record ListPair(Pair terms) implements Operation {
     static ListPair read(Decoder in) {
         return new ListPair(Pair.read(in));
@@ -42,8 +43,12 @@ public record ListPair(Pair terms) implements Operation {
         Listing listing = venue.listing();
         Declined.unlessName(terms.name());
         Declined.unless(
-                listing.pairs().stream().noneMatch(pair -> pair.name().equalsIgnoreCase(terms.name())),
-                terms.name() + " is already listed");
+                PairState.SETTABLE.contains(terms.state()), "a pair cannot start as " + Words.of(terms.state()));
+        Pair earlier = namesake(listing);
+        Declined.unless(earlier == null || earlier.state().hasEnded(), terms.name() + " is already listed");
+        Declined.unless(
+                earlier == null || (earlier.base() == terms.base() && earlier.quote() == terms.quote()),
+                terms.name() + " was a pair of other assets, and its trades keep that name");
         Declined.unless(
                 terms.base() != terms.quote()
                         && Math.max(terms.base(), terms.quote())
@@ -53,13 +58,28 @@ public record ListPair(Pair terms) implements Operation {
                 terms.lotUnits() > 0 && terms.tickLotUnits() > 0 && hasDecimalTick(listing),
                 "the tick and the lot must be positive decimal numbers");
         ListingRules.checkFees(terms, listing.assets().get(terms.base()));
+        venue.terms().classes().forEach(feeClass -> ListingRules.checkFeeClass(feeClass, terms, listing));
         ListingRules.checkProtection(terms.protection());
         Declined.unless(terms.marketBandBps() <= Pair.MAX_MARKET_BAND_BPS, "the band is too wide");
+        return venue.withListing(
+                addTo(listing, emptiestShard(listing, venue.placement().isolated())));
+    }
+
+    private Listing addTo(Listing listing, int shard) {
         int id = listing.pairs().size();
-        return venue.withListing(SetHalted.joinHalt(
-                listing.with(terms.placed(
-                        id, emptiestShard(listing, venue.placement().isolated()))),
-                id));
+        Pair earlier = namesake(listing);
+        return SetHalted.joinHalt(
+                earlier == null
+                        ? listing.with(terms.placed(id, shard))
+                        : listing.with(earlier.withState(PairState.RELISTED)).with(terms.succeeding(earlier, id)),
+                id);
+    }
+
+    private @Nullable Pair namesake(Listing listing) {
+        return listing.latestPairs().stream()
+                .filter(pair -> pair.name().equalsIgnoreCase(terms.name()))
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
@@ -87,7 +107,7 @@ public record ListPair(Pair terms) implements Operation {
 
     private static int emptiestShard(Listing listing, List<Integer> isolated) {
         int[] pairs = new int[listing.shards()];
-        listing.pairs().forEach(pair -> pairs[pair.shard()]++);
+        listing.pairs().stream().filter(pair -> !pair.state().hasEnded()).forEach(pair -> pairs[pair.shard()]++);
         return IntStream.range(0, pairs.length)
                 .boxed()
                 .min(Comparator.<Integer, Boolean>comparing(isolated::contains).thenComparingInt(shard -> pairs[shard]))

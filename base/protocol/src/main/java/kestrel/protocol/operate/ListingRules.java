@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;
+import kestrel.protocol.FeeClass;
+import kestrel.protocol.FeeRates;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -40,15 +42,27 @@ public final class ListingRules {
     public static void checkFees(Pair pair, Asset base) {
         for (int bps : new int[] {pair.takerFeeBps(), pair.makerFeeBps()}) {
             Declined.unless(bps >= 0 && bps <= Pair.BPS, "a fee is from 0 to " + Pair.BPS + " basis points");
-            if (overcharges(pair, base, bps)) {
-                throw new Declined(overcharge(pair.lotUnits(), base, bps));
+            if (overcharges(pair, base, FeeRates.ofBps(bps))) {
+                throw new Declined(overcharge(pair.lotUnits(), base, FeeRates.ofBps(bps)));
+            }
+        }
+    }
+
+    /** The same for a class, whose rates hold on every pair. */
+    static void checkFeeClass(FeeClass feeClass, Pair pair, Listing listing) {
+        Asset base = listing.assets().get(pair.base());
+        for (int rate : new int[] {feeClass.takerRate(), feeClass.makerRate()}) {
+            if (rate > 0 && !pair.state().hasEnded() && overcharges(pair, base, rate)) {
+                throw new Declined("for class " + feeClass.name() + " on " + pair.name() + ", "
+                        + overcharge(pair.lotUnits(), base, rate));
             }
         }
     }
 
     /** Only a pair that a release before 0.3.0 listed can. */
     public static boolean overcharges(Pair pair, Asset base) {
-        return overcharges(pair, base, pair.takerFeeBps()) || overcharges(pair, base, pair.makerFeeBps());
+        return overcharges(pair, base, FeeRates.ofBps(pair.takerFeeBps()))
+                || overcharges(pair, base, FeeRates.ofBps(pair.makerFeeBps()));
     }
 
     /** What clients are shown: a pair that overcharges takes only cancels, whatever state it was given. */
@@ -70,12 +84,13 @@ public final class ListingRules {
     static boolean isHeldBack(Pair pair, Listing listing) {
         return pair.state() != PairState.CANCEL_ONLY
                 && pair.state() != PairState.HALTED
+                && !pair.state().hasEnded()
                 && overcharges(pair, listing.assets().get(pair.base()));
     }
 
-    private static boolean overcharges(Pair pair, Asset base, int bps) {
+    private static boolean overcharges(Pair pair, Asset base, int rate) {
         return pair.lotUnits() < Pair.BPS
-                && pair.lotUnits() * bps % Pair.BPS != 0
+                && pair.lotUnits() * rate % FeeRates.WHOLE != 0
                 && base.decimals() < Asset.DEFAULT_DECIMALS;
     }
 
@@ -102,7 +117,7 @@ public final class ListingRules {
         }
     }
 
-    private static String overcharge(long lotUnits, Asset base, int bps) {
+    private static String overcharge(long lotUnits, Asset base, int rate) {
         int decimals = base.decimals();
         for (long units = lotUnits; units < Pair.BPS && decimals < Asset.DEFAULT_DECIMALS; units *= 10) {
             decimals++;
@@ -111,10 +126,10 @@ public final class ListingRules {
                         + " List the asset with %s decimals or more and keep this lot size (an asset that is already listed"
                         + " needs a new name), or use lots of %s, or no fees")
                 .formatted(
-                        bps,
+                        FeeRates.bpsText(rate),
                         base.text(lotUnits),
                         base.name(),
-                        base.text(Pair.fee(lotUnits, bps)),
+                        base.text(FeeRates.fee(lotUnits, rate)),
                         base.name(),
                         decimals,
                         base.text(Pair.BPS));

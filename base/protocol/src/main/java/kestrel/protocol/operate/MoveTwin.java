@@ -66,4 +66,9 @@ public record MoveTwin(int service, String from, String to) implements Operation
                         from,
                         to);
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
 }

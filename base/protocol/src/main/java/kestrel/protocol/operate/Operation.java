@@ -45,7 +45,11 @@ public interface Operation {
         FINALIZE_UPGRADE(FinalizeUpgrade::read),
         SET_REFERENCE(SetReference::read),
         WITH_REFERENCE(WithReference::read),
-        END_OLD_CLUSTER(EndOldCluster::read);
+        END_OLD_CLUSTER(EndOldCluster::read),
+        SET_FEE_CLASS(SetFeeClass::read),
+        SET_ACCOUNTS(SetAccounts::read),
+        DELIST_PAIR(DelistPair::read),
+        RELIST_PAIR(RelistPair::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;
@@ -72,6 +76,11 @@ public interface Operation {
     /** The rulebook that must be active first, since an earlier release could not read what the action stores. */
     default Rulebook since() {
         return Rulebook.V0_2;
+    }
+
+    /** Whether it is done only once this partition has it. The shards see to what no partition needs to. */
+    default boolean needs(int partition, Venue after) {
+        return true;
     }
 
     /** Asked only about an operator's key. */

@@ -89,8 +89,8 @@ public record ReverseTrade(
         return new ReverseTrade(
                 trade.pair,
                 trade.tradeSeq,
-                new Leg(trade.base, seller, buyer, trade.baseUnits, trade.fee(Side.BUY)),
-                new Leg(trade.quote, buyer, seller, trade.quoteUnits, trade.fee(Side.SELL)),
+                new Leg(trade.base, seller, buyer, trade.baseUnits, trade.fee(Side.BUY), trade.rebate(Side.SELL)),
+                new Leg(trade.quote, buyer, seller, trade.quoteUnits, trade.fee(Side.SELL), trade.rebate(Side.BUY)),
                 new Match(
                         stamp,
                         trade.pairSeq,
@@ -220,14 +220,32 @@ public record ReverseTrade(
         }
     }
 
-    /** What the trade did with one asset. */
-    public record Leg(int asset, long payer, long receiver, long units, long fee) {
+    /** What the trade did with one asset. The rebate is the part of the receiver's fee that went back to the payer. */
+    public record Leg(int asset, long payer, long receiver, long units, long fee, long rebate) {
+        /** Added to the asset. */
+        private static final long REBATE_FOLLOWS = 1L << Integer.SIZE;
+
+        public Leg(int asset, long payer, long receiver, long units, long fee) {
+            this(asset, payer, receiver, units, fee, 0);
+        }
+
         private static Leg read(Decoder in) {
-            return new Leg(in.count(), in.varint(), in.varint(), in.varint(), in.varint());
+            long first = in.varint();
+            return new Leg(
+                    Decoder.toCount(first & ~REBATE_FOLLOWS),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    (first & REBATE_FOLLOWS) == 0 ? 0 : in.varint());
         }
 
         private void write(Encoder out) {
-            out.varint(asset).varint(payer).varint(receiver).varint(units).varint(fee);
+            out.varint(asset | (rebate == 0 ? 0 : REBATE_FOLLOWS));
+            out.varint(payer).varint(receiver).varint(units).varint(fee);
+            if (rebate != 0) {
+                out.varint(rebate);
+            }
         }
 
         private boolean fits(int wanted) {
@@ -237,7 +255,9 @@ public record ReverseTrade(
                     && payer != receiver
                     && units > 0
                     && fee >= 0
-                    && fee <= units;
+                    && fee <= units
+                    && rebate >= 0
+                    && rebate <= fee;
         }
 
         /** Takes before it gives, so that no sum passes the asset's total. */
@@ -245,10 +265,10 @@ public record ReverseTrade(
             if (fee != units) {
                 sink.post(receiver, asset, fee - units);
             }
-            if (fee != 0) {
-                sink.post(Listing.FEE_ACCOUNT, asset, -fee);
+            if (fee != rebate) {
+                sink.post(Listing.FEE_ACCOUNT, asset, rebate - fee);
             }
-            sink.post(payer, asset, units);
+            sink.post(payer, asset, units - rebate);
         }
     }
 }

@@ -25,7 +25,7 @@ public record SetFees(int pair, int makerBps, int takerBps) implements Operation
     @Override
     public Venue applyTo(Venue venue) {
         Listing listing = venue.listing();
-        Pair terms = Declined.unlessListed(listing, pair).withFees(makerBps, takerBps);
+        Pair terms = Declined.unlessLive(listing, pair).withFees(makerBps, takerBps);
         ListingRules.checkFees(terms, listing.assets().get(terms.base()));
         return venue.withListing(listing.with(terms));
     }

@@ -41,4 +41,10 @@ public record SetFrozen(long account, boolean frozen) implements Operation {
     public boolean isAllowed(Key key) {
         return key.covers(account, account);
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return partition == after.listing().partitionOf(account)
+                || partition == after.ownership().partitionOf(account);
+    }
 }

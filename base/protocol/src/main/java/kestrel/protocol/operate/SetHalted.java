@@ -41,6 +41,15 @@ public record SetHalted(boolean halted) implements Operation {
         return listing.isHalted() ? suspend(listing, listing.pairs().get(pair)) : listing;
     }
 
+    /** The state that the pair has or, if the venue's halt has taken that, will get back. */
+    static PairState chosenState(Listing listing, Pair pair) {
+        return listing.standing().suspended().stream()
+                .filter(one -> one.pair() == pair.id())
+                .map(Suspended::state)
+                .findFirst()
+                .orElse(pair.state());
+    }
+
     /** Opening the venue will leave this pair as it is, since an operator has chosen its state. */
     static Listing leaveHalt(Listing listing, int pair) {
         List<Suspended> others = listing.standing().suspended().stream()
@@ -59,7 +68,7 @@ public record SetHalted(boolean halted) implements Operation {
     }
 
     private static Listing suspend(Listing listing, Pair pair) {
-        if (pair.state() == PairState.HALTED) {
+        if (pair.state() == PairState.HALTED || pair.state().hasEnded()) {
             return listing;
         }
         List<Suspended> suspended = new ArrayList<>(listing.standing().suspended());

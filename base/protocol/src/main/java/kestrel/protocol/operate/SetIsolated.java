@@ -36,4 +36,9 @@ public record SetIsolated(int shard, boolean isolated) implements Operation {
                 ? "give shard " + shard + " processes of its own"
                 : "let shard " + shard + " share its processes";
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
 }

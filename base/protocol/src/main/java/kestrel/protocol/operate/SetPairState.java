@@ -32,8 +32,9 @@ public record SetPairState(int pair, PairState state) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
+        Declined.unless(PairState.SETTABLE.contains(state), "a pair cannot be set to " + Words.of(state));
         Listing listing = SetHalted.leaveHalt(venue.listing(), pair);
-        Pair terms = Declined.unlessListed(listing, pair).withState(state);
+        Pair terms = Declined.unlessLive(listing, pair).withState(state);
         Declined.unless(
                 !ListingRules.isHeldBack(terms, listing),
                 terms.name()
@@ -44,5 +45,10 @@ public record SetPairState(int pair, PairState state) implements Operation {
     @Override
     public String describe(Listing listing) {
         return "set " + listing.pairs().get(pair).name() + " to " + Words.of(state);
+    }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
     }
 }

@@ -46,8 +46,7 @@ public record SetProtection(int pair, Protection protection) implements Operatio
     public Venue applyTo(Venue venue) {
         ListingRules.checkProtection(protection);
         Listing listing = venue.listing();
-        return venue.withListing(
-                listing.with(Declined.unlessListed(listing, pair).withProtection(protection)));
+        return venue.withListing(listing.with(Declined.unlessLive(listing, pair).withProtection(protection)));
     }
 
     @Override

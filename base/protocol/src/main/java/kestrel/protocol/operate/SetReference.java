@@ -31,7 +31,7 @@ public record SetReference(int pair, long ticks) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
-        Pair terms = Declined.unlessListed(venue.listing(), pair);
+        Pair terms = Declined.unlessLive(venue.listing(), pair);
         Declined.unless(
                 ticks > 0 && ticks <= Long.MAX_VALUE / terms.tickLotUnits(),
                 "a reference price must be one that an order could have");
@@ -49,5 +49,10 @@ public record SetReference(int pair, long ticks) implements Operation {
                 .multiply(BigDecimal.valueOf(ticks))
                 .stripTrailingZeros()
                 .toPlainString();
+    }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
     }
 }

@@ -67,4 +67,9 @@ public record WithReference(Operation change, long ticks) implements Operation {
             default -> throw new Declined("a reference price goes with an action on a pair");
         };
     }
+
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return change.needs(partition, after);
+    }
 }

@@ -59,7 +59,14 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
+<<<<<<< HEAD
         mesh.on(MessageType.WHEREABOUTS, (_, message) -> learn(Whereabouts.read(message)));
+=======
+        mesh.highWater().follow(this::venue);
+        mesh.on(
+                MessageType.RELOCATIONS,
+                (_, message) -> message.list(Relocation::read).forEach(this::relocate));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         mesh.on(MessageType.VENUE_TAKEN, (_, message) -> {
             Map<Integer, Long> next = new HashMap<>(takenVersions);
             next.merge(message.count(), message.varint(), Math::max);
@@ -141,6 +148,10 @@ public final class Leaders {
                 throw new ConfigurationException(
                         "the venue has " + committed.listing().partitions()
                                 + " funds partitions, and this cluster file has fewer; copy the current one here");
+            }
+            if (needsEveryPartition && committed.listing().partitions() > 1 && orderLog == null) {
+                throw new ConfigurationException(
+                        "the venue has several funds partitions, and this cluster file has no order log; copy the current one here");
             }
             if (venue == null || venue.rulebook() != committed.rulebook()) {
                 mesh.speak(VersionRange.from(committed.rulebook()));

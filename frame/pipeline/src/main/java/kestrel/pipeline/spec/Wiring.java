@@ -14,7 +14,6 @@ import kestrel.protocol.Venue;
 
 /** Who consumes what. The whole chain is here: funds, then the lanes, then settlement, with feedback to funds. */
 public record Wiring(ClusterSpec spec, Venue venue) {
-    private static final long MARK_NANOS = 200_000;
 
     /** Only reads and settlement wait for the order log's progress. */
     private static final long ORDER_PROGRESS_NANOS = 1_000_000;
@@ -43,7 +42,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** A venue of one partition has none, even if its cluster has the members for one. */
     public boolean hasOrderLog() {
-        return partitions() > 1 && spec.hasOrderLog();
+        return partitions() > 1;
     }
 
     /** The replicated logs: the listed partitions, and then any {@link ClusterSpec#ORDER}. */
@@ -81,15 +80,11 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** A lane's slices of one funds log. It has no copies if this venue is too old to know of the partition. */
     public Input fundsInput(int lane, String process, int partition) {
-        // With several partitions, one's progress releases another's orders.
-        boolean several = partitions() > 1 || venue.placement().pendingSplit() != null;
-        long progress = several ? MARK_NANOS : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
+        long progress = partition == ClusterSpec.ORDER
+                ? ORDER_PROGRESS_NANOS
+                : spec.tuning().nanos(Setting.SETTLEMENT_PACE_US);
         return new Input(
-                new StreamSpec(
-                        ServiceNames.funds(partition),
-                        lane,
-                        0,
-                        partition == ClusterSpec.ORDER ? ORDER_PROGRESS_NANOS : progress),
+                new StreamSpec(ServiceNames.funds(partition), lane, 0, progress),
                 members(partition, spec.processes().indexOf(spec.process(process))));
     }
 
@@ -110,7 +105,8 @@ public record Wiring(ClusterSpec spec, Venue venue) {
 
     /** For tools: where a snapshot leaves one of its {@link #inputs}, which may be a funds log that forked after it. */
     public Cursor inputCursor(int index, SnapshotHeader header, int input) {
-        boolean ofOrderLog = !isSettlement(index) && input == venue.listing().partitions();
+        boolean ofOrderLog =
+                !isSettlement(index) && (input == venue.listing().partitions() || input == ClusterSpec.ORDER);
         if (LaneCursors.isOrdered(header)) {
             return ofOrderLog ? header.inputs().getLast() : LaneCursors.HANDED_OVER;
         } else if (ofOrderLog) {

@@ -99,7 +99,7 @@ public final class Digests {
     }
 
     private boolean concernsOnlyRequester(LaneRecord kind) {
-        return kind == LaneRecord.LADDER
+        return (kind == LaneRecord.LADDER && results.ladder.account == results.request.account)
                 || ((kind == LaneRecord.RESTING || kind == LaneRecord.DONE)
                         && results.account == results.request.account);
     }

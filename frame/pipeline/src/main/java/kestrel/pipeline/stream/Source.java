@@ -1,7 +1,6 @@
 package kestrel.pipeline.stream;
 
 import kestrel.pipeline.Store;
-import kestrel.pipeline.mesh.Link;
 import kestrel.protocol.Decoder;
 
 /** A service's log, as its consumers see it. */
@@ -52,9 +51,6 @@ public interface Source {
 
     /** Narrows the payload of a shard's entry to its trades, which may leave nothing. */
     default void narrowToTrades(long stamp, Decoder payload) {}
-
-    /** The process at the other end may be sent a lane's slices from now on. */
-    default void onLaneReader(Link link) {}
 
     /** A consumer has already taken this much of the log. */
     default void onConsumerAt(long position) {}

@@ -120,6 +120,11 @@ final class StreamBuffer {
         return hasCursor ? new Cursor(receivedPosition, receivedChain) : null;
     }
 
+    /** That of {@link #received}, or negative if there is none. */
+    long receivedPosition() {
+        return hasCursor ? receivedPosition : -1;
+    }
+
     private void lookAhead() {
         if (!hasNext()) {
             position = receivedPosition;

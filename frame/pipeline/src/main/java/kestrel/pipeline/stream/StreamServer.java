@@ -134,9 +134,6 @@ public final class StreamServer implements Agent {
             Subscription.sendEnd(from, slot, terms.serial(), StreamEnd.ABSENT);
             return;
         }
-        if (terms.spec().lane() >= 0) {
-            source.onLaneReader(from);
-        }
         Subscription subscription = new Subscription(host, scratch, from, slot, terms, source, log);
         slots(from).put(slot, subscription);
         subscriptions.add(subscription);

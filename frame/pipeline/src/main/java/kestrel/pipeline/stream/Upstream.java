@@ -71,6 +71,10 @@ public final class Upstream {
         return buffer.hasNext();
     }
 
+    public int waitingBytes() {
+        return buffer.size();
+    }
+
     /** The next entry's stamp. */
     public long stamp() {
         return buffer.stamp();
@@ -281,9 +285,9 @@ public final class Upstream {
     /** Returns false if the copy has only repeated the cursor, which it does before it tries to read. */
     boolean onEntries(UpstreamCopy from, Decoder message) {
         Invariant.check(from.equals(active), "entries come from the copy in use");
-        Cursor before = buffer.received();
+        long before = buffer.receivedPosition();
         receivedBytes += buffer.receive(message);
-        return before == null || !before.equals(buffer.received()) || from.tipPosition <= before.position();
+        return before != buffer.receivedPosition() || from.tipPosition <= before;
     }
 
     long step(long nowNanos) {

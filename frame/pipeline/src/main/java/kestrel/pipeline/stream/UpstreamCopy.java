@@ -1,6 +1,7 @@
 package kestrel.pipeline.stream;
 
 import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
@@ -29,6 +30,7 @@ final class UpstreamCopy {
     StreamEnd ended;
 
     private final Upstream stream;
+    private final HighWater.Gauge highWater;
     private final int slot;
     private long serial;
     private int generation;
@@ -36,7 +38,8 @@ final class UpstreamCopy {
     private long pinSent = -1;
     private int pinGeneration;
 
-    UpstreamCopy(Upstream stream, Link link, int slot) {
+    UpstreamCopy(Upstream stream, Link link, HighWater.Gauge highWater, int slot) {
+        this.highWater = highWater;
         this.stream = stream;
         this.link = link;
         this.slot = slot;
@@ -112,6 +115,7 @@ final class UpstreamCopy {
         live = (flags & Subscription.LIVE) != 0;
         busy = (flags & Subscription.BUSY) != 0;
         tipPosition = message.varint();
+        highWater.raiseTo(tipPosition);
         tipWatermark = message.i64();
         answered = true;
         stream.stir();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.PhaseChange;
@@ -77,6 +78,15 @@ class DigestsTest {
         rest(2, 2);
         assertThat(LongStream.range(2, 10_000))
                 .allMatch(micros -> digestAt(micros).isEmpty());
+    }
+
+    @Test
+    void keepsARequestThatEndsALevelOfAnotherAccount() {
+        order(2, 10);
+        writer.ladder(new LadderChange().start(LadderChange.Cause.FIRM, 5, 0, 10));
+        writer.resting(5, 0);
+
+        assertThat(digestAt(1)).containsExactly("REQUEST 2/10", "LADDER 2/10", "RESTING 2/10");
     }
 
     private void rest(long account, long id) {

@@ -2,6 +2,7 @@ package kestrel.replication.consensus;
 
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.log.Entry;
@@ -115,6 +116,26 @@ public final class ReplicatedLog {
         }
     }
 
+    /** The stamp of the last entry that ends at or before a position, or else of the commit. */
+    public long stampAt(long position) {
+        return at(lastWhere(mark -> mark.end <= position)).stamp;
+    }
+
+    /** The end of the last entry with a stamp up to this, or else the commit. */
+    public long endAt(long stamp) {
+        return at(lastWhere(mark -> mark.stamp <= stamp)).end;
+    }
+
+    /** Durably drops the entries after a stamp that have not committed. */
+    public void dropAfter(long stamp) {
+        int index = lastWhere(mark -> mark.stamp <= stamp);
+        if (index < count - 1) {
+            count = index + 1;
+            log.truncate(new Cursor(last().end, last().chain));
+            onTruncated.accept(last().end);
+        }
+    }
+
     public Tail tail() {
         return new Tail(last().epoch, last().end);
     }
@@ -194,6 +215,20 @@ public final class ReplicatedLog {
 
     private boolean isOwn(long epoch) {
         return Membership.term(epoch) >= firstTerm;
+    }
+
+    /** The test holds for every entry up to some one. */
+    private int lastWhere(Predicate<Mark> test) {
+        int low = 0;
+        for (int high = count - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (test.test(at(middle))) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
     }
 
     private int indexOf(long position) {

@@ -40,7 +40,7 @@ final class FollowedSite implements Agent {
 
     FollowedSite(Group group, SiteSpec.Standby spec, Supplier<SiteLease.Answer> lease) {
         this.group = group;
-        mesh = new Mesh(group.host.platform(), spec.followed(), "(standby " + group.name(group.self) + ")");
+        mesh = new Mesh(group.host.platform(), spec.followed(), SiteStatus.dialerName(group.name(group.self)));
         upstreams = new Upstreams(mesh);
         leaders = new Leaders(mesh);
         heardAt = mesh.platform().nanos();
@@ -124,6 +124,8 @@ final class FollowedSite implements Agent {
     @Override
     public long step(long nowNanos) {
         Link leader = leaders.leader(group.partition);
+        // Only partition 0 is asked for leases, which tell it that the other site is there.
+        heardAt = group.partition != 0 && leader != null ? nowNanos : heardAt;
         if (provedCommit < 0 && !asking && leader != null && nowNanos >= askAt) {
             asking = true;
             askAt = nowNanos + REPORT_GAP_NANOS;

@@ -54,9 +54,13 @@ public final class SiteLease {
         this.group = group;
         this.site = site;
         clock = new LeaseClock(group.host.platform());
+<<<<<<< HEAD
         standby = new StandbyProgress(group.host.mesh());
         copiedMark = new CopiedMark(group.host);
         end = new SiteEnd(group, site);
+=======
+        standby = new StandbyProgress(group.host.mesh(), group.partition);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /**
@@ -134,7 +138,8 @@ public final class SiteLease {
                 "",
                 standby.shortfall(nowNanos),
                 0,
-                standby.rules(nowNanos));
+                standby.rules(nowNanos),
+                standby.knowingNewestSecret());
     }
 
     StandbyProgress standby() {

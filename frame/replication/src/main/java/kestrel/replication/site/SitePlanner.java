@@ -2,8 +2,10 @@ package kestrel.replication.site;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Sites.Stage;
@@ -17,6 +19,9 @@ public final class SitePlanner {
     /** A standby keeps up if it lags by less than this. It is attached once it has for as long. */
     public static final long KEEPS_UP_NANOS = 1_000_000_000;
 
+    /** The other partitions take no requests meanwhile. */
+    private static final long DRAIN_NANOS = 2_000_000_000;
+
     /** It is logged only if nothing has changed since it was found safe. */
     private record Change(Sites from, Sites to, long term) {}
 
@@ -29,6 +34,10 @@ public final class SitePlanner {
     private @Nullable Change wanted;
     private long behindAt;
     private long plannedAt;
+    // The drain that this member began.
+    private long drainVersion;
+    private long drainTerm = -1;
+    private long drainEndsAt;
 
     public SitePlanner(Group group, SiteLease lease, PairNotes notes) {
         this.notes = notes;
@@ -47,7 +56,7 @@ public final class SitePlanner {
         }
         return isUndivided(venue)
                 ? Optional.empty()
-                : Optional.of("a venue of several funds partitions cannot have a standby");
+                : Optional.of("a funds partition is being added; try again once that is over");
     }
 
     /** {@code led} is the venue as this member has decided it, or null if it does not lead */
@@ -68,12 +77,26 @@ public final class SitePlanner {
     }
 
     /** Null if the venue is as it should be. Call it at each tick of a leader. */
-    public @Nullable Venue plan(Venue current, long nowNanos) {
+    public @Nullable Venue plan(Venue current, Map<Integer, Long> takenVersions, long nowNanos) {
         Sites now = current.sites();
         Change change = wanted;
         wanted = null;
         if (change != null && change.from.equals(now) && change.term == group.term() && isUndivided(current)) {
-            return logged(current, change.to);
+            if (change.to.stage() != Stage.HANDED_OVER || current.listing().partitions() == 1) {
+                return logged(current, change.to);
+            }
+            drainVersion = current.version() + 1;
+            drainTerm = group.term();
+            drainEndsAt = nowNanos + DRAIN_NANOS;
+            return logged(current, now.at(Stage.DRAINING));
+        }
+        if (now.stage() == Stage.DRAINING) {
+            if (drainTerm != group.term() || nowNanos > drainEndsAt) {
+                return logged(current, now.at(Stage.ATTACHED));
+            }
+            boolean isDrained = IntStream.range(1, current.listing().partitions())
+                    .allMatch(partition -> takenVersions.getOrDefault(partition, 0L) >= drainVersion);
+            return isDrained ? logged(current, now.at(Stage.HANDED_OVER)) : null;
         }
         Witness witness = lease.witness();
         if (witness == null) {
@@ -140,6 +163,10 @@ public final class SitePlanner {
             case FORGET -> detach(now, alone, answer);
             case ABANDON -> answer.accept(want(now, alone));
             case HAND_OVER -> {
+                if (now.stage() == Stage.DRAINING) {
+                    answer.accept("");
+                    return;
+                }
                 String why = now.stage() == Stage.ATTACHED
                         ? unfitness(group.host.platform().nanos())
                         : SiteStatus.DETACHED;
@@ -173,6 +200,9 @@ public final class SitePlanner {
     }
 
     private String unfitness(long nowNanos) {
+        if (drainTerm >= 0 && nowNanos - drainEndsAt < DRAIN_NANOS) {
+            return "a funds partition of the live site did not stop in time; see kestrel status there";
+        }
         String shortfall = lease.standby().shortfall(nowNanos);
         long lagNanos = lease.standby().lagNanos(nowNanos);
         return shortfall.isEmpty() && lagNanos >= KEEPS_UP_NANOS
@@ -181,7 +211,7 @@ public final class SitePlanner {
     }
 
     private static boolean isUndivided(Venue venue) {
-        return venue.listing().partitions() == 1 && venue.placement().pendingSplit() == null;
+        return venue.placement().pendingSplit() == null;
     }
 
     private Venue logged(Venue current, Sites next) {
@@ -190,6 +220,7 @@ public final class SitePlanner {
                     case ALONE, FOLLOWING -> "the venue no longer has a standby";
                     case DETACHED -> "the standby is detached: transfers do not wait for it, and it cannot be promoted";
                     case ATTACHED -> "the standby has caught up: transfers now wait for it, and it can be promoted";
+                    case DRAINING -> "has the other partitions stop, to hand the venue over";
                     case HANDED_OVER -> "hands the venue over to the standby";
                 });
         return current.withSites(next).nextVersion();

@@ -96,12 +96,13 @@ public record SiteSpec(
      * The first venue that a promoted standby logs. Unless the other site handed over, it may have acknowledged more than this log
      * has. So a new history begins, and the venue is halted until an operator opens it.
      *
-     * @param lastStamp that of the other site's last entry
+     * @param lastStamp at or after that of the other site's last entry, in any log
+     * @param cut see {@link Sites#cut}
      */
-    public Venue takeOver(Venue last, long lastStamp, long nowMicros, RandomGenerator random) {
+    public Venue takeOver(Venue last, long lastStamp, List<Long> cut, long nowMicros, RandomGenerator random) {
         Standby own = Objects.requireNonNull(standby);
         Venue next = own.place(last)
-                .withSites(Sites.promoted(own.number, Stamp.micros(lastStamp)))
+                .withSites(Sites.promoted(own.number, Stamp.micros(lastStamp), cut))
                 .nextVersion();
         if (last.sites().stage() == Sites.Stage.HANDED_OVER) {
             return next;

@@ -45,6 +45,12 @@ public final class StandbyMember {
 
         /** How far the state has taken each shard's log, and last the ledger. */
         List<Cursor> takenResults();
+
+        /** For the order log: by partition, the stamp of the last batch in the state. Empty unless that state has committed. */
+        List<Long> orderedStamps(long leastTerm);
+
+        /** Whether it has heard of a venue that its own site runs. */
+        boolean isSiteLive();
     }
 
     private final Group group;
@@ -55,6 +61,9 @@ public final class StandbyMember {
     private final Owner owner;
     private final FollowedSite followed;
     private final StandbyPeers peers;
+    /** Null if the venue has one partition. */
+    private final @Nullable StandbyCut cut;
+
     private final Witness witness;
     private final Derivation derivation;
     private final OwnProcesses processes;
@@ -86,6 +95,8 @@ public final class StandbyMember {
         spec = Objects.requireNonNull(site.standby());
         followed = new FollowedSite(group, spec, this::answerForLease);
         peers = new StandbyPeers(group);
+        List<Integer> groups = spec.followed().groups();
+        cut = groups.size() == 1 ? null : new StandbyCut(group, groups, () -> owner.orderedStamps(site.firstTerm()));
         witness =
                 new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
@@ -97,7 +108,9 @@ public final class StandbyMember {
         ReplicatedLog log = owner.log();
         hasStepped = true;
         followVenue();
-        followWitness(nowNanos);
+        if (speaksForSite()) {
+            followWitness(nowNanos);
+        }
         if (isPromoted(log, nowNanos)) {
             stopCopying();
             derivation.close();
@@ -109,11 +122,11 @@ public final class StandbyMember {
         long synced = log != null && counts() ? log.log.durable() : 0;
         if (log != null) {
             copy(log, nowNanos);
-            log.commitTo(peers.commit(synced));
+            commit(log, peers.commit(synced), nowNanos);
         }
         long commit = log == null ? 0 : log.commit();
         peers.tell(new StandbyPeers.Word(refuses ? Stance.REFUSES : Stance.FOLLOWS, synced, commit), nowNanos);
-        if (nowNanos >= tickAt) {
+        if (speaksForSite() && nowNanos >= tickAt) {
             tickAt = Upkeep.nextTick(nowNanos);
             shortfall = findShortfall();
             processes.step(census, nowNanos);
@@ -125,7 +138,11 @@ public final class StandbyMember {
                 commit,
                 nowNanos,
                 () -> new StandbyProgress.Report(
+<<<<<<< HEAD
                         spec.pairing(), group.self, commit, unfitness(), processes.leastRules()));
+=======
+                        spec.pairing(), group.partition, group.self, commit, unfitness(), rules.least()));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         return false;
     }
 
@@ -178,7 +195,12 @@ public final class StandbyMember {
                 obstacle(),
                 shortfall,
                 derivation.compared(),
+<<<<<<< HEAD
                 processes.leastRules());
+=======
+                rules.least(),
+                List.of());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void onRequest(SiteRequest request, Consumer<String> answer) {
@@ -229,14 +251,51 @@ public final class StandbyMember {
         }
     }
 
+    private boolean speaksForSite() {
+        return group.partition == 0;
+    }
+
+    private void commit(ReplicatedLog log, long onTwo, long nowNanos) {
+        if (cut == null) {
+            log.commitTo(onTwo);
+        } else if (cut.isOrderLog()) {
+            log.commitTo(onTwo);
+            cut.tell(new StandbyCut.Word(owner.orderedStamps(0), caughtUp, 0, false), nowNanos);
+        } else {
+            log.commitTo(log.endAt(cut.orderedStamp()));
+            long attachment = sites.isBound() ? sites.attachment() : 0;
+            cut.tell(
+                    new StandbyCut.Word(
+                            List.of(log.stampAt(onTwo)), caughtUp, attachment, hasOtherSiteStopped(nowNanos)),
+                    nowNanos);
+        }
+    }
+
     private boolean isPromoted(@Nullable ReplicatedLog log, long nowNanos) {
-        if (peers.any(Stance.HAS_JOINED)
-                || group.term() > site.firstTerm()
-                || (log != null && log.tail().epoch() > 0)) {
+        boolean isEmpty = log == null ? store.needsSnapshot() : log.log.end() == 0;
+        if ((log != null && log.tail().epoch() > 0) || (isEmpty && owner.isSiteLive())) {
             return true;
         }
+<<<<<<< HEAD
         long waitNanos = sites.leaseEndsWithinNanos();
         return sites.pairing() == spec.pairing()
+=======
+        boolean hasBegun = peers.any(Stance.HAS_JOINED) || group.term() > site.firstTerm();
+        if (cut == null || cut.isOrderLog()) {
+            return hasBegun || (cut == null ? hasOtherSiteStopped(nowNanos) : cut.isReleased());
+        }
+        if (log != null && cut.finalStamp() >= 0) {
+            log.dropAfter(cut.finalStamp());
+            return true;
+        }
+        return isEmpty && hasBegun;
+    }
+
+    private boolean hasOtherSiteStopped(long nowNanos) {
+        long waitNanos = sites.leaseNanos() + sites.leaseNanos() / MARGINS_PER_LEASE;
+        return speaksForSite()
+                && sites.pairing() == spec.pairing()
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 && (sites.stage() == Sites.Stage.HANDED_OVER || nowNanos - waitNanos >= fencedAt);
     }
 
@@ -254,7 +313,8 @@ public final class StandbyMember {
         }
         learner = learner == null ? followed.learn(log) : learner;
         if (!census.isShortOfDisk()) {
-            learner.append(Math.max(owner.appliedPosition(), log.log.start()), _ -> false);
+            learner.append(
+                    Math.max(owner.appliedPosition(), log.log.start()), entry -> cut == null || cut.admits(entry));
         }
         if (!caughtUp && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
             caughtUp = true;
@@ -281,7 +341,13 @@ public final class StandbyMember {
         if (sites.pairing() != spec.pairing()) {
             return "its log does not name it as the venue's standby";
         }
-        return !sites.isBound() || witness.saysDetached(sites.attachment())
+        long nowNanos = group.host.platform().nanos();
+        if (cut != null && !cut.shortfall(nowNanos).isEmpty()) {
+            return cut.shortfall(nowNanos);
+        }
+        return !sites.isBound()
+                        || witness.saysDetached(sites.attachment())
+                        || (cut != null && !cut.haveAllReached(sites.attachment(), nowNanos))
                 ? SiteStatus.DETACHED
                 : derivation.describe();
     }
@@ -295,6 +361,7 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
+<<<<<<< HEAD
         return waitsFor().isEmpty()
                 ? census.heapCensus()
                         .outgrown(
@@ -304,6 +371,11 @@ public final class StandbyMember {
                                 spec.twins().size() - 1)
                         .orElseGet(processes::shortfall)
                 : waitsFor();
+=======
+        return cut == null || !waitsFor().isEmpty()
+                ? waitsFor()
+                : cut.shortfall(group.host.platform().nanos());
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

@@ -24,13 +24,18 @@ final class StandbyProgress {
      * @param copied the end of what two of the standby's members have synced
      * @param shortfall why the standby could not take over now, or an empty text
      */
-    record Report(long pairing, int member, long copied, String shortfall, int rules) {
+    record Report(long pairing, int group, int member, long copied, String shortfall, int rules) {
         void write(Encoder out) {
-            out.i64(pairing).varint(member).varint(copied).text(shortfall).varint(rules);
+            out.i64(pairing)
+                    .varint(group)
+                    .varint(member)
+                    .varint(copied)
+                    .text(shortfall)
+                    .varint(rules);
         }
 
         static Report read(Decoder in) {
-            return new Report(in.i64(), in.count(), in.varint(), in.text(), in.count());
+            return new Report(in.i64(), in.count(), in.count(), in.varint(), in.text(), in.count());
         }
     }
 
@@ -42,17 +47,26 @@ final class StandbyProgress {
     /** A sample of the commits that the standby lacks, oldest first. It thins out as the lag grows. */
     private final ArrayDeque<Commit> owed = new ArrayDeque<>();
 
+    /** To the members of all the standby's groups, by the names that they dial with. */
+    private final Map<String, Link> links = new TreeMap<>();
+
     private long pairing;
     private long copied;
     private long copiedStamp;
     private long heardAt;
 
-    StandbyProgress(Mesh mesh) {
+    StandbyProgress(Mesh mesh, int group) {
         mesh.on(MessageType.STANDBY_PROGRESS, (from, message) -> {
             Report report = Report.read(message);
             if (report.pairing == pairing) {
+                links.put(from.peer(), from);
+            }
+            // Partition 0 speaks for the whole standby, and grants every member's lease.
+            if (report.pairing == pairing && report.group == 0) {
                 heardAt = mesh.platform().nanos();
                 members.put(report.member, new Heard(from, report, heardAt));
+            }
+            if (report.pairing == pairing && report.group == group) {
                 copied = Math.max(copied, report.copied);
             }
         });
@@ -62,6 +76,7 @@ final class StandbyProgress {
     void expect(long newPairing) {
         pairing = newPairing;
         members.clear();
+        links.clear();
         owed.clear();
         copied = 0;
     }
@@ -109,10 +124,17 @@ final class StandbyProgress {
         return current(nowNanos).mapToInt(Report::rules).min().orElse(0);
     }
 
+<<<<<<< HEAD
     List<Integer> withNewestSecret() {
         return members.values().stream()
                 .filter(heard -> heard.link.sharesNewestSecret())
                 .map(heard -> heard.report.member)
+=======
+    List<String> knowingNewestSecret() {
+        return links.values().stream()
+                .filter(Link::knowsNewestSecret)
+                .map(Link::peer)
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 .toList();
     }
 

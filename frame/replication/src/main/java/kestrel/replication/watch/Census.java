@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import kestrel.pipeline.Host;
@@ -45,6 +46,10 @@ public final class Census {
     private boolean matchingStalled;
     /** Reports come in crowds, and each count goes through all processes, so it is made once a turn. */
     private boolean hasNews;
+
+    private List<Link> heard = List.of();
+    private @Nullable Venue countedVenue;
+    private @Nullable ClusterSpec countedSpec;
 
     private long placedAt;
     private List<List<String>> placed = List.of();
@@ -153,7 +158,7 @@ public final class Census {
     /** Returns true at each tick. */
     public boolean step(long nowNanos) {
         boolean ticks = nowNanos >= tickAt;
-        if (ticks || hasNews) {
+        if (hasNews || (ticks && (callRoll(nowNanos) || hasVenueChanged()))) {
             count(nowNanos);
         }
         tickAt = ticks ? nowNanos + Upkeep.TICK_NANOS : tickAt;
@@ -176,19 +181,23 @@ public final class Census {
         }
     }
 
-    private void count(long nowNanos) {
-        hasNews = false;
-        live.clear();
-        present.clear();
+    @SuppressWarnings("ReferenceEquality") // A change makes a new one, and comparing would cost more than a count.
+    private boolean hasVenueChanged() {
+        return leaders.venue() != countedVenue || host.mesh().spec() != countedSpec;
+    }
+
+    /** Notes who is there now, and returns whether those are others than before. A count takes too long for each tick between requests. */
+    private boolean callRoll(long nowNanos) {
+        List<Link> earlier = heard;
+        heard = new ArrayList<>(reports.size());
         reports.forEach((link, health) -> {
             if (link.silentNanos(nowNanos) < silenceNanos) {
-                present.put(link.peer(), health);
+                heard.add(link);
                 long back = backAt.computeIfAbsent(
                         link.peer(), peer -> seenAt.containsKey(peer) ? nowNanos : nowNanos - respiteNanos);
                 if (nowNanos - back >= respiteNanos) {
                     seenAt.put(link.peer(), nowNanos);
                 }
-                health.liveServices().forEach(live::set);
                 if (health.sickness() != null) {
                     Spell before = spells.get(link.peer());
                     long since = before != null && nowNanos - before.lastAt <= respiteNanos ? before.since : nowNanos;
@@ -196,8 +205,23 @@ public final class Census {
                 }
             }
         });
+        return !heard.equals(earlier);
+    }
+
+    private void count(long nowNanos) {
+        hasNews = false;
+        live.clear();
+        present.clear();
+        callRoll(nowNanos);
+        for (Link link : heard) {
+            Health health = Objects.requireNonNull(reports.get(link));
+            present.put(link.peer(), health);
+            health.liveServices().forEach(live::set);
+        }
         backAt.keySet().retainAll(present.keySet());
         Venue venue = leaders.venue();
+        countedVenue = venue;
+        countedSpec = host.mesh().spec();
         reviewDisks(venue);
         if (venue != null) {
             if (!placed.equals(venue.placement().twins())) {

@@ -34,7 +34,7 @@ public final class HeapCensus {
     private final Map<Integer, Long> stateBytes = new HashMap<>();
 
     private final Map<Integer, BookPlaces> places = new HashMap<>();
-    private final Map<String, List<MemoryUse.Twin>> latest = new HashMap<>();
+    private final Map<String, Map<Integer, BookPlaces>> latest = new HashMap<>();
 
     synchronized long heapOf(String process) {
         return heapBytes.getOrDefault(process, 0L);
@@ -44,7 +44,9 @@ public final class HeapCensus {
         heapBytes.put(process, use.heapBytes());
         use.twins().forEach(twin -> stateBytes.merge(twin.service(), twin.bytes(), Math::max));
         use.twins().forEach(twin -> places.merge(twin.service(), twin.places().made(), BookPlaces::max));
-        latest.put(process, use.twins());
+        Map<Integer, BookPlaces> taken = new HashMap<>();
+        use.twins().forEach(twin -> taken.put(twin.service(), twin.places().taken()));
+        latest.put(process, taken);
     }
 
     /** @param isLive whether a process is heard from, and has caught up on a service */
@@ -136,11 +138,7 @@ public final class HeapCensus {
     }
 
     private BookPlaces taken(String process, int shard) {
-        return latest.getOrDefault(process, List.of()).stream()
-                .filter(twin -> twin.service() == shard)
-                .map(twin -> twin.places().taken())
-                .findAny()
-                .orElse(BookPlaces.NONE);
+        return latest.getOrDefault(process, Map.of()).getOrDefault(shard, BookPlaces.NONE);
     }
 
     private long roomFor(int fromService, int toService) {

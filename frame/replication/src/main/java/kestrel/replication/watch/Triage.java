@@ -205,6 +205,7 @@ public final class Triage {
     }
 
     private void watchGroups(Venue venue, long nowNanos) {
+<<<<<<< HEAD
         boolean allLed = areLed(venue.listing().partitions(), nowNanos);
         boolean ordered =
                 venue.ownership().partitions() > 1 && group.host.mesh().spec().hasOrderLog();
@@ -215,20 +216,32 @@ public final class Triage {
         unforkedAt = merged == venue.listing().partitions() ? nowNanos : unforkedAt;
         boolean allFeed = (nowNanos - unforkedAt) / 1000 < Split.HEAD_START_MICROS ? allLed : areLed(merged, nowNanos);
         fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allFeed) ? nowNanos : fedAt;
+=======
+        boolean allLed =
+                IntStream.range(0, venue.listing().partitions()).allMatch(partition -> isLed(partition, nowNanos));
+        boolean ordered = venue.ownership().partitions() > 1;
+        allLedAt = allLed ? nowNanos : allLedAt;
+        lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
+        fedAt = !ordered || isLed(ClusterSpec.ORDER, nowNanos) ? nowNanos : fedAt;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         boolean wasStalled = stalled;
         stalled = nowNanos - fedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
-            group.note((ordered ? "the order log" : "another partition")
-                    + " has no leader, so nothing can be matched; new orders are refused until it has."
+            group.note("the order log has no leader, so nothing can be matched; new orders are refused until it has."
                     + " Start its members");
         }
     }
 
+<<<<<<< HEAD
     private boolean areLed(int partitions, long nowNanos) {
         return IntStream.range(0, partitions).allMatch(partition -> isLed(partition, nowNanos));
     }
 
     private boolean isLed(int other, long nowNanos) {
+=======
+    /** Whether a group has a leader that this member hears. */
+    public boolean isLed(int other, long nowNanos) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Link leader = leaders.leader(other);
         return other == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
     }

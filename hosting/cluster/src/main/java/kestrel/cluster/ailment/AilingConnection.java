@@ -93,6 +93,11 @@ final class AilingConnection implements Connection, Connection.Listener {
     }
 
     @Override
+    public void trustPeer() {
+        socket().trustPeer();
+    }
+
+    @Override
     public void limitFrames(int maxBytes) {
         socket().limitFrames(maxBytes);
     }

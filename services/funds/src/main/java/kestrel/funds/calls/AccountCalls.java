@@ -65,7 +65,7 @@ public final class AccountCalls {
                 reads.startLong(
                         caller,
                         call.callId(),
-                        barriers.current().waitToRead(read.account(), read.pair()),
+                        barriers.current().waitToRead(read.account(), state.latestIdOf(read.pair())),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
             case AccountCall.ReadLastQuote(long callId, long account, int pair) ->
@@ -76,7 +76,7 @@ public final class AccountCalls {
 
     private void allowSearch(Caller caller, AccountCall call) {
         reads.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> {
-            context.requestWatermark();
+            context.requestSeal();
             return new AccountReply.FillsAllowed(call, context.stampFloor());
         });
     }
@@ -132,8 +132,12 @@ public final class AccountCalls {
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
+<<<<<<< HEAD
                 orders = finder.startReading(read.account(), read.pair());
                 throttle.chargeRows(Throttle.Kind.CALL, orders.mostRows());
+=======
+                orders = finder.startReading(read.account(), state.latestIdOf(read.pair()));
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 cursor = context.resultsCursor();
             } else if (!finder.follows(orders)) {
                 return new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
@@ -161,8 +165,14 @@ public final class AccountCalls {
             }
         }
 
+<<<<<<< HEAD
         private @Nullable Reason whyNot() {
             if (finder.count(read.account(), read.pair()) > AccountCall.ReadOrders.MAX_ROWS) {
+=======
+        private @Nullable Reason charge() {
+            int count = finder.count(read.account(), state.latestIdOf(read.pair()));
+            if (count > AccountCall.ReadOrders.MAX_ROWS) {
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 return Reason.TOO_MANY_ORDERS;
             }
             // The cursor would lie among the events of an order that is in no list.

@@ -47,7 +47,7 @@ public final class BalanceReads {
         } else if (!state.owns(call.account())) {
             outbox.fail(caller, call.callId(), state.whyNotOwned());
         } else {
-            queues.start(caller, call.callId(), barriers.current().waitToRead(call.account()), () -> balancesOf(call));
+            queues.start(caller, call.callId(), barriers.current().waitFor(call.account()), () -> balancesOf(call));
         }
     }
 

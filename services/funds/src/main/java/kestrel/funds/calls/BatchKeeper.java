@@ -114,7 +114,7 @@ final class BatchKeeper {
         if (inquiry.searching || searches >= MAX_SEARCHES) {
             return;
         }
-        context.requestWatermark();
+        context.requestSeal();
         // The ledger must have got past the retirement, and an open batch's stamp may be any way above the floor.
         if (inquiry.retiredBy == barriers.openBatch()) {
             return;

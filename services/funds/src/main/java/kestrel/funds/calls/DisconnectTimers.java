@@ -103,6 +103,11 @@ public final class DisconnectTimers {
         this.context = context;
         timers.forEach(this::upgrade);
         timers.forEach(this::track);
+        timers.forEach(timer -> {
+            if (isLive(timer)) {
+                announce(timer, true);
+            }
+        });
         restartAll();
     }
 
@@ -197,12 +202,11 @@ public final class DisconnectTimers {
         return more;
     }
 
-    /** For a forced promotion, which has cut every owner off. Each firing is only begun here, and any leader finishes it. */
-    public void fireAll() {
+    /** For timers whose owners are cut off, or whose orders have gone. Each firing is only begun here, and any leader finishes it. */
+    public void fireUpTo(long timeoutMillis) {
         timers.forEach(timer -> {
-            if (timers.isRunning(timer)) {
-                advance(timer, timers.generation(timer), FIRING, 0);
-                deadlines.set(timer, 0, clock.now());
+            if (timers.isRunning(timer) && timers.timeoutMillis(timer) <= timeoutMillis) {
+                beginFiring(timer);
             }
         });
     }
@@ -306,10 +310,14 @@ public final class DisconnectTimers {
             timers.sessions(timer).forEach(session -> sessions.fence(timers.keyTag(timer), session, account));
             advance(timer, timers.generation(timer) + 1, FIRED, 0);
         } else if (timers.isRunning(timer)) {
-            advance(timer, timers.generation(timer), FIRING, 0);
-            deadlines.set(timer, 0, clock.now());
+            beginFiring(timer);
         }
         return sent;
+    }
+
+    private void beginFiring(int timer) {
+        advance(timer, timers.generation(timer), FIRING, 0);
+        deadlines.set(timer, 0, clock.now());
     }
 
     private long unreadUntilNanos(int timer) {
@@ -355,13 +363,22 @@ public final class DisconnectTimers {
     private void advance(int timer, long generation, long timeoutMillis, long session) {
         untrack(timer);
         recorder.advanceTimer(timer, generation, timeoutMillis, session);
+        announce(timer, isLive(timer));
         track(timer);
         if (ended.size() > MAX_ENDED) {
             forget(ended.getFirst());
         }
     }
 
+    private void announce(int timer, boolean guards) {
+        long account = timers.account(timer);
+        context.guard(state.listing().partitionOf(account), timer, account, guards ? timers.timeoutMillis(timer) : 0);
+    }
+
     private void forget(int timer) {
+        if (isLive(timer)) {
+            announce(timer, false);
+        }
         untrack(timer);
         recorder.stopTimer(timer);
     }

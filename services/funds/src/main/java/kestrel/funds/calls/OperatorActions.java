@@ -13,6 +13,7 @@ import kestrel.funds.Recorder;
 import kestrel.funds.Waiters;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
+import kestrel.protocol.AccountTerms;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -30,8 +31,15 @@ import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.MoveTwin;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
+<<<<<<< HEAD
+=======
+import kestrel.protocol.operate.RevokeKey;
+import kestrel.protocol.operate.SetAccounts;
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.operate.SetAside;
+import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.WithReference;
 import kestrel.state.LeaderContext;
@@ -177,9 +185,14 @@ public final class OperatorActions {
                     .map(Key::withoutHash)
                     .toList();
             List<Long> frozen = venue.frozen().stream().filter(caller::covers).toList();
+            // What other firms pay is the venue's secret.
+            Key key = venue.key(sender.keyId());
+            AccountTerms terms = key != null && key.isVenues() ? venue.terms() : AccountTerms.EMPTY;
             outbox.reply(
                     caller,
-                    new Reply.Configured(call.callId(), venue.withKeys(keys).withFrozen(frozen)));
+                    new Reply.Configured(
+                            call.callId(),
+                            venue.withKeys(keys).withFrozen(frozen).withTerms(terms)));
         }
     }
 
@@ -215,6 +228,9 @@ public final class OperatorActions {
         boolean adds = !key.isVenues()
                 || operation instanceof IssueKey
                 || operation instanceof ListAsset
+                || operation instanceof RelistPair
+                || operation instanceof SetFeeClass
+                || operation instanceof SetAccounts
                 || operation instanceof ListPair;
         requireRoom(next, venue, adds);
 
@@ -261,7 +277,9 @@ public final class OperatorActions {
     private static boolean isShut(Listing listing) {
         return listing.isHalted()
                 && listing.pairs().stream()
-                        .allMatch(pair -> pair.state() == PairState.HALTED || pair.state() == PairState.CANCEL_ONLY);
+                        .allMatch(pair -> pair.state() == PairState.HALTED
+                                || pair.state() == PairState.CANCEL_ONLY
+                                || pair.state().hasEnded());
     }
 
     private long carryOutForFirm(Key key, SetFrozen set, Venue venue) {

@@ -15,6 +15,7 @@ record PauseRead(FundsState state, Barriers.Wait results, long callId) implement
         return new Reply.Pauses(
                 callId,
                 state.listing().pairs().stream()
+                        .filter(pair -> !pair.state().hasEnded())
                         .map(pair -> new Reply.Pauses.Pause(pair.id(), state.phases.pauseEndMicros(pair.id())))
                         .filter(pause -> state.phases.runningPauseEndMicros(pause.pair()) != 0)
                         .toList());

@@ -1,6 +1,8 @@
 package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -163,7 +165,16 @@ public final class Balances {
     }
 
     public void lock(int slot, long units) {
-        change(slot, -units, units, 0);
+        long row = balances.edit(slot);
+        long available = field(row, AVAILABLE) - units;
+        long locked = field(row, LOCKED) + units;
+        if ((available | locked | field(row, LOCKED) | slot - 1) >= 0) {
+            setField(row, AVAILABLE, available);
+            setField(row, LOCKED, locked);
+        } else {
+            // The lock has a carry, or something is wrong.
+            change(slot, -units, units, 0);
+        }
     }
 
     public void release(int slot, long units) {
@@ -191,7 +202,8 @@ public final class Balances {
     }
 
     public void settle(int slot, long units) {
-        balances.set(slot, UNSETTLED, carries.add(slot, UNSETTLED, balances.get(slot, UNSETTLED), -units));
+        long row = balances.edit(slot);
+        setField(row, UNSETTLED, carries.add(slot, UNSETTLED, field(row, UNSETTLED), -units));
     }
 
     public void addNetDeposit(int asset, long units) {
@@ -248,9 +260,8 @@ public final class Balances {
     }
 
     void setStakes(int slot, int stakes) {
-        long[] words = balances.edit(slot);
-        int at = balances.offset(slot) + NEXT;
-        words[at] = (long) stakes << Integer.SIZE | (int) words[at];
+        long row = balances.edit(slot);
+        setField(row, NEXT, (long) stakes << Integer.SIZE | (int) field(row, NEXT));
     }
 
     private static long half(long units, boolean keepsOdd) {
@@ -280,17 +291,16 @@ public final class Balances {
     }
 
     private void change(int slot, long availableBy, long lockedBy, long unsettledBy) {
-        long[] words = balances.edit(slot);
-        int at = balances.offset(slot);
-        long available = Math.addExact(words[at + AVAILABLE], availableBy);
-        long locked = carries.add(slot, LOCKED, words[at + LOCKED], lockedBy);
+        long row = balances.edit(slot);
+        long available = Math.addExact(field(row, AVAILABLE), availableBy);
+        long locked = carries.add(slot, LOCKED, field(row, LOCKED), lockedBy);
         Invariant.check(
                 slot != NONE && available >= 0 && (locked >= 0 || carries.of(slot, LOCKED) > 0),
                 "no balance or lock is negative");
-        words[at + AVAILABLE] = available;
-        words[at + LOCKED] = locked;
+        setField(row, AVAILABLE, available);
+        setField(row, LOCKED, locked);
         if (unsettledBy != 0) {
-            words[at + UNSETTLED] = carries.add(slot, UNSETTLED, words[at + UNSETTLED], unsettledBy);
+            setField(row, UNSETTLED, carries.add(slot, UNSETTLED, field(row, UNSETTLED), unsettledBy));
         }
     }
 }

@@ -102,19 +102,17 @@ public final class Ladders {
     }
 
     public void setLevels(int ladder, LevelList standing) {
-        long[] words = rows.edit(ladder);
-        int start = rows.offset(ladder);
-        words[start + COUNT] = 0;
-        words[start + COUNT + 1] = 0;
+        rows.set(ladder, COUNT, 0);
+        rows.set(ladder, COUNT + 1, 0);
         standing.rewind();
-        for (int at = start + LEVELS; standing.next(); at += LEVEL_WORDS) {
+        for (int at = LEVELS; standing.next(); at += LEVEL_WORDS) {
             Invariant.check(
-                    ++words[start + COUNT + standing.side.ordinal()] <= Ladder.MAX_LEVELS, "a side's levels fit");
-            words[at + QUOTE_ID] = standing.quoteId;
-            words[at + PRICE] = standing.price;
-            words[at + TOTAL] = standing.total;
-            words[at + FILLED] = standing.filled;
-            words[at + FILLED_VALUE] = standing.filledValue;
+                    rows.add(ladder, COUNT + standing.side.ordinal(), 1) <= Ladder.MAX_LEVELS, "a side's levels fit");
+            rows.set(ladder, at + QUOTE_ID, standing.quoteId);
+            rows.set(ladder, at + PRICE, standing.price);
+            rows.set(ladder, at + TOTAL, standing.total);
+            rows.set(ladder, at + FILLED, standing.filled);
+            rows.set(ladder, at + FILLED_VALUE, standing.filledValue);
         }
     }
 
@@ -126,6 +124,20 @@ public final class Ladders {
         Invariant.check(at < end(ladder, side), "a level that trades stands");
         rows.add(ladder, at + FILLED, lots);
         rows.set(ladder, at + FILLED_VALUE, OrderState.addValue(rows.get(ladder, at + FILLED_VALUE), price, lots));
+    }
+
+    /** Those that have filled since the last change count too. */
+    public int levelCount(int ladder, Side side) {
+        return (int) rows.get(ladder, COUNT + side.ordinal());
+    }
+
+    public long price(int ladder, Side side, int level) {
+        return rows.get(ladder, start(ladder, side) + level * LEVEL_WORDS + PRICE);
+    }
+
+    public long openLots(int ladder, Side side, int level) {
+        int at = start(ladder, side) + level * LEVEL_WORDS;
+        return rows.get(ladder, at + TOTAL) - rows.get(ladder, at + FILLED);
     }
 
     public void forEachLevel(int ladder, Consumer<OpenOrder> action) {

@@ -1,5 +1,8 @@
 package kestrel.funds.tables;
 
+import static kestrel.state.LongArray.field;
+import static kestrel.state.LongArray.setField;
+
 import kestrel.protocol.Rulebook;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
@@ -44,7 +47,8 @@ public final class Lanes {
 
     /** Requests that the shard has yet to answer. */
     public long backlog(int shard) {
-        return sent(shard) - answered(shard);
+        long row = words.read(shard);
+        return field(row, SENT) - field(row, ANSWERED);
     }
 
     public long appliedStamp(int shard) {
@@ -76,13 +80,12 @@ public final class Lanes {
     }
 
     public void applyResults(int shard, long stamp, int requests, int trades) {
-        long[] row = words.edit(shard);
-        int at = words.offset(shard);
-        Invariant.check(stamp > row[at + APPLIED_STAMP], "each entry of a shard's log is applied once");
-        row[at + APPLIED_STAMP] = stamp;
-        row[at + ANSWERED] += requests;
-        Invariant.check(row[at + ANSWERED] <= row[at + SENT], "a shard answers only what it was sent");
-        row[at + MOVED] += trades;
+        long row = words.edit(shard);
+        Invariant.check(stamp > field(row, APPLIED_STAMP), "each entry of a shard's log is applied once");
+        setField(row, APPLIED_STAMP, stamp);
+        setField(row, ANSWERED, field(row, ANSWERED) + requests);
+        Invariant.check(field(row, ANSWERED) <= field(row, SENT), "a shard answers only what it was sent");
+        setField(row, MOVED, field(row, MOVED) + trades);
     }
 
     public void move(int lane, int movements) {
@@ -100,6 +103,7 @@ public final class Lanes {
     public void addUnsettled(int shard, int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        words.set(shard, CHECKSUM, words.get(shard, CHECKSUM) + weight * units);
+        long row = words.edit(shard);
+        setField(row, CHECKSUM, field(row, CHECKSUM) + weight * units);
     }
 }

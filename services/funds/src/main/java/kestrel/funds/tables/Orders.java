@@ -1,6 +1,8 @@
 package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
 
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
@@ -11,13 +13,12 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
-import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.RecordTable;
 
 /** Orders from their acceptance until their {@code done} is fed back, so a superset of the books. */
 public final class Orders {
-    /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). */
+    /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). See {@link Lookahead#addSlotsNamedBy}. */
     private static final int SLOTS = 0;
     /** From the high bit: its key's number (16 bits), the pair (16), then the number of replaces in flight, then the flags. */
     private static final int KIND = 1;
@@ -89,7 +90,7 @@ public final class Orders {
     }
 
     public int add(Request request, int balance, int stake, long ticket, int keyNumber) {
-        boolean canRest = request.tif.canRest();
+        boolean canRest = request.mayStayOpen();
         int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
         if (!request.isPlain()) {
             RequestOptions options = request.options;
@@ -98,13 +99,12 @@ public final class Orders {
                     | (options.expiresAt() != 0 ? EXPIRES : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);
-        long[] words = orders.edit(slot);
-        int at = orders.offset(slot);
-        words[at + SLOTS] = (long) balance << 32 | stake;
-        words[at + KIND] = (long) keyNumber << KEY_SHIFT | (long) request.pair << 32 | flags;
-        words[at + TICKET] = ticket;
-        words[at + PRICE] = request.price;
-        words[at + TOTAL] = request.quantity;
+        long row = orders.edit(slot);
+        setField(row, SLOTS, (long) balance << 32 | stake);
+        setField(row, KIND, (long) keyNumber << KEY_SHIFT | (long) request.pair << 32 | flags);
+        setField(row, TICKET, ticket);
+        setField(row, PRICE, request.price);
+        setField(row, TOTAL, request.quantity);
         return slot;
     }
 
@@ -159,17 +159,19 @@ public final class Orders {
         return openLots(slot) > 0 || hasReplacesInFlight(slot);
     }
 
-    public OpenOrder describe(int slot, OrderNotes notes, PartFills partFills) {
-        int note = hasNote(slot) ? notes.find(account(slot), clientOrderId(slot)) : NONE;
+    public OpenOrder describe(int slot, Notes notes, PartFills partFills, long stopPrice) {
         long total = orders.get(slot, TOTAL);
         long filled = filledLots(slot);
         OrderState state = isTracked(slot)
-                ? notes.describe(note, price(slot), total, filled)
+                ? notes.describe(slot, price(slot), total, filled)
                 : new OrderState(
                         "", price(slot), total, filled, partFills.value(account(slot), clientOrderId(slot), filled));
+        if (stopPrice != 0) {
+            state = new OrderState(state.label(), state.price(), total, 0, 0, stopPrice);
+        }
         long firstTrade = partFills.firstTrade(account(slot), clientOrderId(slot), filled);
         return new OpenOrder(
-                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note), firstTrade);
+                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(slot), firstTrade);
     }
 
     /** Whether it stands in for one of the {@link Ladders}. */
@@ -238,25 +240,23 @@ public final class Orders {
     }
 
     public void startReplace(int slot, Request replace) {
-        long[] words = orders.edit(slot);
-        int at = orders.offset(slot);
-        words[at + KIND] += ONE_REPLACE;
-        words[at + ASKED_PRICE] = replace.price;
-        words[at + ASKED_TOTAL] = replace.quantity;
+        long row = orders.edit(slot);
+        setField(row, KIND, field(row, KIND) + ONE_REPLACE);
+        setField(row, ASKED_PRICE, replace.price);
+        setField(row, ASKED_TOTAL, replace.quantity);
     }
 
     /**
-     * The price is zero if the replace failed. With none left in flight the confirmed terms count again, which undoes
+     * The total is zero if the replace failed. With none left in flight the confirmed terms count again, which undoes
      * it.
      */
     public void endReplace(int slot, long price, long total) {
         Invariant.check(hasReplacesInFlight(slot), "a replace that reached its order was in flight");
-        long[] words = orders.edit(slot);
-        int at = orders.offset(slot);
-        words[at + KIND] -= ONE_REPLACE;
-        if (price != 0) {
-            words[at + PRICE] = price;
-            words[at + TOTAL] = total;
+        long row = orders.edit(slot);
+        setField(row, KIND, field(row, KIND) - ONE_REPLACE);
+        if (total != 0) {
+            setField(row, PRICE, price);
+            setField(row, TOTAL, total);
         }
     }
 

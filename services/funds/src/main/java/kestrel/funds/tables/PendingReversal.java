@@ -15,6 +15,9 @@ public final class PendingReversal {
     private static final int BASE_LEG = 2;
     private static final int QUOTE_LEG = 7;
 
+    /** From the start of its leg. It came later than the rest, and so lies beyond both. */
+    private static final int REBATE = 10;
+
     private final LongArray words;
 
     public PendingReversal(Memory memory) {
@@ -42,7 +45,12 @@ public final class PendingReversal {
 
     private ReverseTrade.Leg leg(int at) {
         return new ReverseTrade.Leg(
-                (int) words.get(at), words.get(at + 1), words.get(at + 2), words.get(at + 3), words.get(at + 4));
+                (int) words.get(at),
+                words.get(at + 1),
+                words.get(at + 2),
+                words.get(at + 3),
+                words.get(at + 4),
+                words.get(at + REBATE));
     }
 
     private void setLeg(int at, ReverseTrade.Leg leg) {
@@ -50,5 +58,6 @@ public final class PendingReversal {
         for (int i = 0; i < fields.length; i++) {
             words.set(at + i, fields[i]);
         }
+        words.set(at + REBATE, leg.rebate());
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.funds.tables;
 
+import java.util.function.IntUnaryOperator;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
@@ -11,7 +12,11 @@ public final class Quoters {
 
     private final RecordTable rows;
 
-    public Quoters(Memory memory) {
+    /** A pair's listings share a row. */
+    private final IntUnaryOperator origins;
+
+    public Quoters(Memory memory, IntUnaryOperator origins) {
+        this.origins = origins;
         rows = memory.newTable(PROTECTS_IN_FLIGHT + 1);
     }
 
@@ -20,11 +25,11 @@ public final class Quoters {
     }
 
     public int find(long account, int pair) {
-        return rows.find(account, pair);
+        return rows.find(account, origins.applyAsInt(pair));
     }
 
     public int open(long account, int pair) {
-        return rows.findOrInsert(account, pair);
+        return rows.findOrInsert(account, origins.applyAsInt(pair));
     }
 
     public long lastNumber(int quoter) {

@@ -3,7 +3,7 @@ package kestrel.funds.tables;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.OrderField;
+import kestrel.protocol.Fingerprint;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -17,7 +17,9 @@ public final class Receipt {
     private static final int SIDE_SHIFT = 16;
     private static final int STATE_SHIFT = 8;
     private static final long ENDING_MASK = 0xFFFF;
-    private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
+
+    /** The state of a row that has been written again further on. */
+    static final int MOVED = 7;
 
     long account;
     long clientOrderId;
@@ -39,6 +41,7 @@ public final class Receipt {
 
     long filledValue;
 
+<<<<<<< HEAD
     /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
     static long fingerprint(Request request, boolean withTifOfReplace) {
         long hash = mix(mix(0, request.action.ordinal()), request.pair);
@@ -65,14 +68,44 @@ public final class Receipt {
         return hash;
     }
 
+=======
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** The ending is an outcome or a reason. */
     public static long kind(Request request, Fate.State state, int ending) {
-        int side = request.action == Action.NEW ? request.side.ordinal() : 0;
-        return (long) request.pair << Integer.SIZE
-                | request.action.ordinal() << ACTION_SHIFT
-                | side << SIDE_SHIFT
+        return kind(
+                request.pair, request.action, request.action == Action.NEW ? request.side : Side.BUY, state, ending);
+    }
+
+    static long kind(int pair, Action action, Side side, Fate.State state, int ending) {
+        return (long) pair << Integer.SIZE
+                | action.ordinal() << ACTION_SHIFT
+                | side.ordinal() << SIDE_SHIFT
                 | state.ordinal() << STATE_SHIFT
                 | ending;
+    }
+
+    void set(long newAccount, long id, long newKind, long newPrice, long newTotal, long newDetail, long newValue) {
+        account = newAccount;
+        clientOrderId = id;
+        kind = newKind;
+        price = newPrice;
+        total = newTotal;
+        detail = newDetail;
+        filledValue = newValue;
+    }
+
+    boolean isPending() {
+        return isPending(kind);
+    }
+
+    boolean hasMoved() {
+        return byteOf(kind, STATE_SHIFT) == MOVED;
+    }
+
+    /** Changes a written receipt, given where {@link #readStart} has stopped. */
+    static void setEnding(byte[] row, int afterStart, int state, int ending) {
+        row[afterStart - 1] = (byte) ((row[afterStart - 1] & ~7) | state);
+        row[afterStart] = (byte) ending;
     }
 
     static boolean isPending(long kind) {
@@ -85,7 +118,16 @@ public final class Receipt {
 
     /** A receipt does not say under which rules it was made. */
     public boolean isOf(Request request) {
+<<<<<<< HEAD
         return fingerprint == (int) fingerprint(request, true) || fingerprint == (int) fingerprint(request, false);
+=======
+        return fingerprint == (int) Fingerprint.of(request);
+    }
+
+    /** Whether it is of the request as its API has read that on one of the pair's earlier grids. */
+    public boolean isOfEarlierReading(Request request) {
+        return Fingerprint.isAmongEarlier(fingerprint, request);
+>>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public boolean hasOrigin(int wanted) {
@@ -152,7 +194,7 @@ public final class Receipt {
         }
     }
 
-    /** Sets only the account, the id and the action. */
+    /** Sets only the account, the id, the action and the state. */
     void readStart(Decoder in) {
         account = in.signed();
         clientOrderId = in.varint();
@@ -173,10 +215,5 @@ public final class Receipt {
 
     private static int byteOf(long word, int shift) {
         return (int) (word >>> shift) & 0xFF;
-    }
-
-    private static long mix(long hash, long value) {
-        long product = (hash ^ value) * ODD + 1;
-        return product ^ (product >>> 29);
     }
 }

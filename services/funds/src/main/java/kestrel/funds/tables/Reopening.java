@@ -30,7 +30,9 @@ public final class Reopening {
         long cause = awaited.get(0);
         if (!next.listing().isHalted()
                 || (cause == PROMOTED
-                        && next.listing().pairs().stream().anyMatch(pair -> pair.state() != PairState.HALTED))) {
+                        && next.listing().pairs().stream()
+                                .anyMatch(pair -> pair.state() != PairState.HALTED
+                                        && !pair.state().hasEnded()))) {
             cause = 0;
         } else if (next.listing().history() != before.listing().history()) {
             cause = next.sites().live() == before.sites().live() ? RESTORED : PROMOTED;

@@ -58,6 +58,9 @@ public final class Restrictions {
 
     /** Why the request may not go to the pair, or null. */
     public @Nullable Reason against(Request request, Pair pair, long nowMicros) {
+        if (pair.state().hasEnded() && !request.cancels()) {
+            return pair.state() == PairState.RELISTED ? Reason.PAIR_RELISTED : Reason.PAIR_DELISTED;
+        }
         if (!request.isPriced() && !request.placesLevels()) {
             return null;
         }
@@ -79,7 +82,7 @@ public final class Restrictions {
             return Reason.BELOW_MIN_VALUE;
         }
         if (pair.state() == PairState.OPEN || pair.state() == PairState.AUCTION) {
-            boolean mayWait = request.action == Action.REPLACE || request.tif.canRest();
+            boolean mayWait = request.action == Action.REPLACE || request.mayStayOpen();
             return mayWait || (pair.state() == PairState.OPEN && !phases.isSurelyPaused(pair.id(), nowMicros, version))
                     ? null
                     : Reason.PAIR_AUCTION;

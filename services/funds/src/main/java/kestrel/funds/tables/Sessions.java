@@ -1,6 +1,8 @@
 package kestrel.funds.tables;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,6 +28,8 @@ public final class Sessions {
     private static final int BLOCK_SHIFT = 6;
     private static final int BLOCK_ANSWERS = 1 << BLOCK_SHIFT;
 
+    private static final long NO_INDEX = Long.MAX_VALUE;
+
     private static final int EPOCH = 0;
     /** Answers up to this number are forgotten. */
     private static final int FLOOR = 1;
@@ -41,6 +45,11 @@ public final class Sessions {
     private final RecordTable sessions;
     private final RecordTable blocks;
     private final HeldBlocks held = new HeldBlocks();
+
+    // The last block of the session that was answered last. They are no part of the state.
+    private int latestSlot;
+    private long latestIndex = NO_INDEX;
+    private int latestBlock;
 
     public Sessions(Memory memory) {
         sessions = memory.newTable(LAST_BLOCK + 1);
@@ -145,8 +154,12 @@ public final class Sessions {
     }
 
     public long answer(int slot, long number) {
-        int block = number > highest(slot) ? NONE : blocks.find(slot, number >> BLOCK_SHIFT);
+        int block = number > highest(slot) ? NONE : findBlock(slot, number >> BLOCK_SHIFT);
         return block == NONE ? UNANSWERED : blocks.get(block, (int) number & (BLOCK_ANSWERS - 1));
+    }
+
+    public boolean isUnanswered(int slot, long number) {
+        return !isForgotten(slot, number) && answer(slot, number) == UNANSWERED;
     }
 
     public int attach(long keyTag, long id, long epoch) {
@@ -161,19 +174,14 @@ public final class Sessions {
     }
 
     public void remember(int slot, long number, long answer) {
-        long[] words = sessions.edit(slot);
-        int at = sessions.offset(slot);
-        if (number > words[at + HIGHEST]) {
-            if (number - RequestRun.WINDOW > words[at + FLOOR]) {
-                forget(slot, number - RequestRun.WINDOW);
-            }
-            words[at + HIGHEST] = number;
+        long row = sessions.edit(slot);
+        if (slot != latestSlot
+                || number >> BLOCK_SHIFT != latestIndex
+                || number - RequestRun.WINDOW > field(row, FLOOR)) {
+            moveTo(slot, number);
         }
-        int block = (int) words[at + LAST_BLOCK];
-        if (block == NONE || blocks.keyB(block) != number >> BLOCK_SHIFT) {
-            block = openBlock(slot, number >> BLOCK_SHIFT);
-        }
-        blocks.set(block, (int) number & (BLOCK_ANSWERS - 1), answer);
+        setField(row, HIGHEST, Math.max(number, field(row, HIGHEST)));
+        blocks.set(latestBlock, (int) number & (BLOCK_ANSWERS - 1), answer);
     }
 
     public void forget(int slot, long upTo) {
@@ -198,6 +206,21 @@ public final class Sessions {
         return (number + 1) >> BLOCK_SHIFT;
     }
 
+    private int findBlock(int slot, long index) {
+        return slot == latestSlot && index == latestIndex ? latestBlock : blocks.find(slot, index);
+    }
+
+    /** Slides the window up to the number, and makes its block the latest. */
+    private void moveTo(int slot, long number) {
+        if (number > highest(slot) && number - RequestRun.WINDOW > sessions.get(slot, FLOOR)) {
+            forget(slot, number - RequestRun.WINDOW);
+        }
+        int last = (int) sessions.get(slot, LAST_BLOCK);
+        latestSlot = slot;
+        latestIndex = number >> BLOCK_SHIFT;
+        latestBlock = last != NONE && blocks.keyB(last) == latestIndex ? last : openBlock(slot, latestIndex);
+    }
+
     private int openBlock(int slot, long index) {
         int known = blocks.size();
         int block = blocks.findOrInsert(slot, index);
@@ -219,6 +242,7 @@ public final class Sessions {
             evictions.addBlocks(slot, -1);
             if (block == sessions.get(slot, LAST_BLOCK)) {
                 sessions.set(slot, LAST_BLOCK, NONE);
+                latestIndex = NO_INDEX;
             }
         }
     }

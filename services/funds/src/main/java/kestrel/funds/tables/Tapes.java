@@ -139,10 +139,8 @@ public final class Tapes {
         long position = end(tape);
         for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
             int block = blocks.findOrInsert(tape, position / BLOCK_BYTES);
-            long[] words = blocks.edit(block);
-            int first = blocks.offset(block);
             do {
-                words[first + wordOf(position)] = Bytes.getLong(bytes.array(), from);
+                blocks.set(block, wordOf(position), Bytes.getLong(bytes.array(), from));
                 from += Long.BYTES;
                 position += Long.BYTES;
             } while (from < limit && position % BLOCK_BYTES != 0);

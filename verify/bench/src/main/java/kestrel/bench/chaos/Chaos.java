@@ -9,7 +9,6 @@ import kestrel.bench.Run;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
-import kestrel.bench.workload.Workload;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
@@ -55,8 +54,8 @@ public final class Chaos {
 
     /** Adapts the traffic and the cluster's plan, except for the cluster settings that the plan already has. */
     public void arrange(Settings settings, Scale scale, ClusterPlan plan) {
-        if (settings.workload == Workload.AUCTION) {
-            throw new CommandException("--workload auction is only for bench");
+        if (settings.workload.hasSideShow()) {
+            throw new CommandException("--workload " + settings.workload + " is only for bench");
         }
         hasChosenPorts = plan.basePort != 0;
         settings.readAfterFills = true;
@@ -107,6 +106,7 @@ public final class Chaos {
         all.put("random", new RandomMix());
         all.put("overload", new Overload());
         all.put("lose-shard", new LostShard());
+        all.put("lose-partition", new PartitionLoss());
         all.put("lose-zone", new ZoneLoss());
         all.put("long-run", new LongRun());
         all.put("snapshot-stall", new SnapshotStall());
@@ -114,8 +114,10 @@ public final class Chaos {
         all.put("replay-storm-one-twin", new ReplayStorm(ReplayStorm.Variant.ONE_TWIN));
         all.put("replay-storm-corrupt", new ReplayStorm(ReplayStorm.Variant.CORRUPT));
         all.put("restart-times", new RestartTimes());
-        all.put("rolling-upgrade", new RollingUpgrade(false));
-        all.put("rolling-upgrade-kills", new RollingUpgrade(true));
+        all.put("rolling-upgrade", new RollingUpgrade(false, false));
+        all.put("rolling-upgrade-kills", new RollingUpgrade(true, false));
+        all.put("rolling-upgrade-standby", new RollingUpgrade(false, true));
+        all.put("rolling-upgrade-standby-kills", new RollingUpgrade(true, true));
         all.put("settlement-lag", new SettlementLag(SettlementLag.Variant.PLAIN));
         all.put("settlement-lag-small-budget", new SettlementLag(SettlementLag.Variant.SMALL_BUDGET));
         all.put("settlement-lag-shard-kills", new SettlementLag(SettlementLag.Variant.SHARD_KILLS));

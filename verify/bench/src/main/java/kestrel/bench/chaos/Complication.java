@@ -64,7 +64,7 @@ enum Complication implements Scenario {
             stage.expect("refusals for lack of disk", () -> stage.run.load().refusals() > refusals);
         }
     },
-    /** Two members of each partition in turn are killed. The other must refuse a new client's order, and answer its read. */
+    /** Two members of each partition in turn are killed. The other must decide a new client's order, and answer its read. */
     LEADERLESS_PARTITION {
         @Override
         public int partitions() {
@@ -95,8 +95,9 @@ enum Complication implements Scenario {
                         newcomer.send(1, 0, _ -> new Request().limit(account, 0, 0, Side.BUY, TimeInForce.GTC, 1, 1));
                 CompletableFuture<?> read = newcomer.readBalances(account);
                 stage.expect("answers from partition " + partition, () -> order.isDone() && read.isDone());
-                if (!order.join().containsKey(Words.of(Reason.SHARD_RECOVERING)) || read.isCompletedExceptionally()) {
-                    stage.run.violation("partition " + partition + " did not refuse an order and answer a read: "
+                // The account has had no deposit.
+                if (!order.join().containsKey(Words.of(Reason.UNKNOWN_ACCOUNT)) || read.isCompletedExceptionally()) {
+                    stage.run.violation("partition " + partition + " did not decide an order and answer a read: "
                             + order.join() + ", " + read);
                 }
             }

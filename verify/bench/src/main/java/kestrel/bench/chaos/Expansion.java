@@ -115,7 +115,11 @@ enum Expansion implements Scenario {
 
     private static int add(Stage stage, int from) {
         try (Site site = new Site(stage.target.cluster(), Load.PATIENCE)) {
-            return new Partitions(site).add(from, List.of(Runbook.HERE, Runbook.HERE, Runbook.HERE));
+            return new Partitions(site)
+                    .add(
+                            from,
+                            List.of(Runbook.HERE, Runbook.HERE, Runbook.HERE),
+                            List.of(Runbook.HERE, Runbook.HERE, Runbook.HERE));
         }
     }
 

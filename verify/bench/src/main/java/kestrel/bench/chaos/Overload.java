@@ -31,8 +31,10 @@ final class Overload implements Scenario {
         stage.injected("offering " + scale.surge() + " times the rate");
         stage.run.pass(scale.outage());
         long endNanos = System.nanoTime();
-        stage.run.figure(
-                "surge_results_per_second", (long) ((load.results() - resultsBefore) * 1e9 / (endNanos - fromNanos)));
+        // One stall of the host can outlast a short surge.
+        stage.expect("a result since the surge began", () -> load.results() > resultsBefore);
+        stage.run.figure("surge_results_per_second", (long)
+                Math.ceil((load.results() - resultsBefore) * 1e9 / (System.nanoTime() - fromNanos)));
 
         stage.expect("calm", () -> load.isWithin(CALM_WAIT));
         stage.run.figure("recovery_ms", (System.nanoTime() - endNanos) / 1_000_000);

@@ -11,8 +11,9 @@ import kestrel.pipeline.spec.Setting;
  * Goes to the next release, back, and forward again, and finalizes. The clients stay on this release throughout.
  *
  * @param withKills whether a process is killed at each step. Without, no request may be refused
+ * @param needsStandby whether a standby site follows, and is upgraded too
  */
-record RollingUpgrade(boolean withKills) implements Scenario {
+record RollingUpgrade(boolean withKills, boolean needsStandby) implements Scenario {
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
         Progress.say("the next release is " + next(scale).version());
@@ -21,7 +22,8 @@ record RollingUpgrade(boolean withKills) implements Scenario {
 
     @Override
     public void play(Stage stage, Scale scale) {
-        new UpgradeSteps(stage, next(scale), scale.outage(), withKills).play();
+        StandbyUpgrade standby = needsStandby ? new StandbyUpgrade(stage, next(scale), withKills) : null;
+        new UpgradeSteps(stage, next(scale), scale.outage(), withKills, standby).play();
     }
 
     private static OtherRelease next(Scale scale) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,7 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.runtime.FolderDisk;
+import kestrel.runtime.Futures;
 
 /**
  * What scenarios act on: a cluster of their own, with traffic running. A step that does not come about, whether a
@@ -174,6 +176,15 @@ final class Stage {
                 "every log whole",
                 () -> all(processes(), status -> status.services().stream().allMatch(ServiceStatus::whole)));
         awaitResults();
+    }
+
+    /** The run goes on reporting its progress. */
+    void meanwhile(Runnable work) {
+        CompletableFuture<Void> done = CompletableFuture.runAsync(work, Thread.ofPlatform()::start);
+        while (!done.isDone()) {
+            var _ = run.await(Load.PATIENCE, done::isDone);
+        }
+        Futures.join(done);
     }
 
     void awaitResults() {

@@ -5,14 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.bench.OtherRelease;
 import kestrel.bench.load.Load;
+import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.LocalProcesses;
@@ -21,11 +20,11 @@ import kestrel.operations.Site;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Release;
-import kestrel.runtime.Futures;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link RollingUpgrade}. */
 final class UpgradeSteps {
-    private enum Version {
+    enum Version {
         OLD,
         NEW
     }
@@ -34,36 +33,43 @@ final class UpgradeSteps {
     private final OtherRelease next;
     private final Duration calm;
     private final boolean withKills;
+    private final @Nullable StandbyUpgrade standby;
     private final ClusterFolder folder;
     private final LocalProcesses processes;
+    private final Starts starts;
 
-    /** A restart also starts a process that has crashed, so only the count shows that. */
-    private final Map<String, Long> expectedStarts = new HashMap<>();
-
-    UpgradeSteps(Stage stage, OtherRelease next, Duration calm, boolean withKills) {
+    UpgradeSteps(Stage stage, OtherRelease next, Duration calm, boolean withKills, @Nullable StandbyUpgrade standby) {
+        this.standby = standby;
         this.stage = stage;
         this.next = next;
         this.calm = calm;
         this.withKills = withKills;
         folder = stage.target.folder();
         processes = stage.target.processes();
-        stage.processes().forEach(name -> expectedStarts.put(name, starts(name)));
+        starts = new Starts(folder);
     }
 
     void play() {
         long refusedBefore = stage.run.load().refusals();
+        // Each site is once a release ahead of the other.
+        atStandby(far -> far.roll(Version.NEW));
         roll(Version.NEW, "went forward");
+        atStandby(far -> far.roll(Version.OLD));
         roll(Version.OLD, "went back");
         roll(Version.NEW, "went forward again");
+        atStandby(StandbyUpgrade::requireNoFinalization);
+        atStandby(far -> far.roll(Version.NEW));
         // This release's tools can ask the processes nothing after the finalization.
         List<String> victims = oneOfEachKind();
         stage.target.cluster().close();
+        atStandby(_ -> stage.target.standby().close());
         operate(List.of("upgrade", "finalize"));
         stage.target.upgradedTo(next);
         stage.injected("finalized the upgrade");
         if (withKills) {
             victims.forEach(this::returnWithOldRelease);
         }
+        atStandby(StandbyUpgrade::afterFinalization);
         stage.run.pass(calm);
         stage.awaitResults();
         long refused = stage.run.load().refusals() - refusedBefore;
@@ -71,11 +77,13 @@ final class UpgradeSteps {
             stage.run.violation(refused + " requests were refused during the upgrade");
         }
         stage.requireRunning(stage.processes());
-        expectedStarts.forEach((name, expected) -> {
-            if (starts(name) != expected) {
-                stage.run.violation(name + " started " + starts(name) + " times, and not " + expected);
-            }
-        });
+        starts.surprises().forEach(stage.run::violation);
+    }
+
+    private void atStandby(Consumer<StandbyUpgrade> step) {
+        if (standby != null) {
+            step.accept(standby);
+        }
     }
 
     /** It rests half way, where members and twins run different releases. */
@@ -94,19 +102,27 @@ final class UpgradeSteps {
         stage.injected(done);
     }
 
-    private void restart(Version to, List<String> names) {
-        if (to == Version.NEW) {
-            operate(Stream.concat(Stream.of("restart"), names.stream()).toList());
+    /** @param release null for this one */
+    static void restart(Stage stage, Cluster cluster, @Nullable OtherRelease release, List<String> names) {
+        if (release != null) {
+            cluster.processes().disown();
+            stage.meanwhile(() -> release.run(
+                    cluster.folder(),
+                    Stream.concat(Stream.of("restart"), names.stream()).toArray(String[]::new)));
         } else {
-            meanwhile(() -> {
-                try (Site site = new Site(stage.target.cluster(), Load.PATIENCE)) {
+            stage.meanwhile(() -> {
+                try (Site site = new Site(cluster, Load.PATIENCE)) {
                     Restarts.roll(site, names);
                 }
             });
         }
+    }
+
+    private void restart(Version to, List<String> names) {
+        restart(stage, stage.target.cluster(), to == Version.NEW ? next : null, names);
         stage.awaitHealthy();
         for (String name : names) {
-            expectStart(name);
+            starts.expect(name);
             if (versionOf(name) != to) {
                 throw new CommandException("after its restart " + name + " runs "
                         + stage.answer(name).release().name() + "; --to must name a release with later rules");
@@ -144,7 +160,7 @@ final class UpgradeSteps {
     }
 
     private void start(Version version, String name) {
-        expectStart(name);
+        starts.expect(name);
         if (version == Version.NEW) {
             operate(List.of("up"));
         } else {
@@ -163,32 +179,11 @@ final class UpgradeSteps {
     /** With the next release. */
     private void operate(List<String> command) {
         processes.disown();
-        meanwhile(() -> next.run(folder, command.toArray(String[]::new)));
-    }
-
-    /** The run goes on reporting its progress. */
-    private void meanwhile(Runnable work) {
-        CompletableFuture<Void> done = CompletableFuture.runAsync(work, Thread.ofPlatform()::start);
-        while (!done.isDone()) {
-            var _ = stage.run.await(Load.PATIENCE, done::isDone);
-        }
-        Futures.join(done);
+        stage.meanwhile(() -> next.run(folder, command.toArray(String[]::new)));
     }
 
     private Version versionOf(String name) {
         return stage.answer(name).release().latestRules() > Release.THIS.latestRules() ? Version.NEW : Version.OLD;
-    }
-
-    private void expectStart(String name) {
-        expectedStarts.merge(name, 1L, Long::sum);
-    }
-
-    private long starts(String name) {
-        return stage.target
-                .output(name)
-                .lines()
-                .filter(note -> note.contains(name + " starts as pid "))
-                .count();
     }
 
     /** Each with its size and the time of its last change. */

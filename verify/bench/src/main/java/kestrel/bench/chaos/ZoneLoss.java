@@ -62,7 +62,7 @@ final class ZoneLoss implements Scenario {
                     zones.add(stage.target.folder().member(name).zone());
                 }
             });
-            return zones.size() >= stage.target.listing().partitions();
+            return zones.size() >= stage.target.folder().spec().groups().size();
         });
         return zones;
     }

@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import kestrel.bench.Summary;
 import kestrel.bench.Target;
 import kestrel.bench.door.Door;
 import kestrel.bench.door.Entrance;
@@ -140,7 +141,12 @@ public final class Generator {
             case REFUSALS -> answer.i64(load().refusals());
             case RECENT_GAP -> answer.i64(load().takeRecentGapNanos());
             case IN_FLIGHT -> answer.i64(load().inFlight());
-            case SUMMARY -> load().summary().write(answer);
+            case SUMMARY -> {
+                Summary own = load().summary();
+                Progress.say("its own longest gap was " + own.longestGapNanos / 1_000_000 + " ms, with " + own.refused
+                        + " refusals");
+                own.write(answer);
+            }
             case END_RECORD -> tapes.forEach(Tape::end);
             case DISCONNECT -> load().disconnect();
             case CLOCK, TAKE_CHUNK, LEAVE -> {}

@@ -45,6 +45,7 @@ final class Connections implements Agent {
 
     private final int perDoor;
     private final ClientGroup group;
+    private final List<Supplier<DoorClient>> unconnected = new ArrayList<>();
     private final List<DoorClient> traders = new ArrayList<>();
     private final List<DoorClient> all = new ArrayList<>();
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
@@ -68,9 +69,9 @@ final class Connections implements Agent {
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
             Seat seat = new Seat(loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
-            traders.add(doors.get(i / perDoor).connect(entrance, seat));
+            Door door = doors.get(i / perDoor);
+            unconnected.add(() -> door.connect(entrance, seat));
         }
-        all.addAll(traders);
         for (int i = 0; i < readers.length; i++) {
             int gateway = plan.first + i * plan.range.modulus() + 1;
             readers[i] = group.add(plan.options.apply(gateway).accounts(Accounts.none()), listener);
@@ -87,7 +88,10 @@ final class Connections implements Agent {
         return readers[indexOf(account) % readers.length];
     }
 
+    /** The traders connect only now. */
     CompletableFuture<Void> whenReady() {
+        unconnected.forEach(trader -> traders.add(trader.get()));
+        all.addAll(0, traders);
         return each(all, DoorClient::whenReady);
     }
 

@@ -40,7 +40,7 @@ public final class Load implements Generators {
     private static final long FIRST_CHORE_ID = 1L << 62;
 
     /** A sender that waited for a core would count as the cluster's latency. */
-    private static final HostTuner TUNER = HostTuner.start(Duration.ofSeconds(1), false, true);
+    private static final HostTuner TUNER = HostTuner.start(Duration.ofSeconds(1), null, true);
 
     private record Lane(LoopThread thread, Sender sender) {}
 

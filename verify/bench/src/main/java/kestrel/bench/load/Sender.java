@@ -30,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  * all senders share, and every method belongs to the sender's thread.
  */
 final class Sender implements Agent, ReportListener {
-    /** So that answers are read, and timed, also while the sender catches up. */
-    private static final int MAX_PER_TURN = 256;
+    /**
+     * So that answers are read, and timed, also while the sender catches up. A turn may send one more for each report that it has read,
+     * or a sweep's fills would take nearly all the thread's time from requests that are due.
+     */
+    private static final int SENT_PER_TURN = 256;
 
     /** Beyond this the sender falls behind its schedule, which the latencies then show. */
     private static final int MAX_IN_FLIGHT = 1 << 20;
@@ -60,6 +63,7 @@ final class Sender implements Agent, ReportListener {
     private @Nullable List<Report> kept;
     private long messageFlight;
     private boolean blocked;
+    private int reportsThisTurn;
     private int inFlight;
     private int choresInFlight;
     private @Nullable Predicate<Request> chores;
@@ -92,6 +96,9 @@ final class Sender implements Agent, ReportListener {
     /** Until this is called, events only move the origin. */
     void recordInto(Witness newWitness) {
         witness = newWitness;
+        newWitness.allowStaleIf(report -> report.own
+                && connections.elsewhere(report.account).markets().listing().partitions() > 1
+                && System.nanoTime() - Flight.intendedNanos(report.tag) >= Witness.LATE_NANOS);
     }
 
     void follow(Hardship some) {
@@ -182,7 +189,9 @@ final class Sender implements Agent, ReportListener {
 
     /** Returns when there is more to send. */
     private long send(long nowNanos) {
-        for (int i = 0; i < MAX_PER_TURN; i++) {
+        int allowed = SENT_PER_TURN + reportsThisTurn;
+        reportsThisTurn = 0;
+        for (int i = 0; i < allowed; i++) {
             if (blocked && !offer()) {
                 return nowNanos + BLOCKED_NANOS;
             }
@@ -284,7 +293,12 @@ final class Sender implements Agent, ReportListener {
     @Override
     public void onReport(Report report) {
         // Reading the clock costs a good part of a report, and what follows a first result is not timed.
-        boolean timed = report.firstResult || (report.event != Event.DONE && report.event != Event.RESTING);
+        boolean timed = switch (report.event) {
+            case RESTING, DONE -> report.firstResult;
+            case FILL -> report.firstResult || nextReadNanos != NEVER;
+            default -> true;
+        };
+        reportsThisTurn++;
         long nowNanos = timed ? System.nanoTime() : 0;
         if (kept != null) {
             kept.add(report.copy());
@@ -319,8 +333,9 @@ final class Sender implements Agent, ReportListener {
                 meter.rejected(flight, report.pair, nowNanos);
                 end(flight);
             }
-            case REVERSAL, PULLED -> throw new IllegalStateException("no request has the event " + report.event);
-            case RESTING, FILL, DONE -> {
+            case REVERSAL, PULLED, TRIGGERED ->
+                throw new IllegalStateException("no request has the event " + report.event);
+            case RESTING, WAITING, FILL, DONE -> {
                 if (report.firstResult) {
                     results++;
                     meter.result(flight, report.pair, nowNanos);

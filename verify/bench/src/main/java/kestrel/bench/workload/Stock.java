@@ -1,6 +1,7 @@
 package kestrel.bench.workload;
 
 import java.util.stream.Stream;
+import org.agrona.BitUtil;
 
 /**
  * The same messages as a {@link Traffic}'s, at the same times, but made ahead in calm moments. Making one costs a sender a
@@ -8,20 +9,22 @@ import java.util.stream.Stream;
  */
 public final class Stock {
     /** More than a sender's part of a burst at the default rate. */
-    private static final int CAPACITY = 2048;
+    private static final int BURST = 2048;
 
     /** Several times what a calm turn sends, and too few to hold that turn up. */
     private static final int MADE_AT_ONCE = 8;
 
     private final Traffic traffic;
-    private final Message[] messages =
-            Stream.generate(Message::new).limit(CAPACITY).toArray(Message[]::new);
-    private final long[] dueNanos = new long[CAPACITY];
+    private final Message[] messages;
+    private final long[] dueNanos;
     private int first;
     private int count;
 
     public Stock(Traffic traffic) {
         this.traffic = traffic;
+        int capacity = BitUtil.findNextPositivePowerOfTwo(BURST + traffic.mostDueAtOnce());
+        messages = Stream.generate(Message::new).limit(capacity).toArray(Message[]::new);
+        dueNanos = new long[capacity];
     }
 
     /** See {@link Traffic#dueNanos}. */
@@ -36,13 +39,13 @@ public final class Stock {
         }
         message.kind = messages[first].kind;
         message.request.copyFrom(messages[first].request);
-        first = (first + 1) % CAPACITY;
+        first = (first + 1) & (messages.length - 1);
         count--;
     }
 
     public void topUp() {
-        for (int i = 0; i < MADE_AT_ONCE && count < CAPACITY && traffic.dueNanos() != Long.MAX_VALUE; i++) {
-            int place = (first + count++) % CAPACITY;
+        for (int i = 0; i < MADE_AT_ONCE && count < messages.length && traffic.dueNanos() != Long.MAX_VALUE; i++) {
+            int place = (first + count++) & (messages.length - 1);
             dueNanos[place] = traffic.dueNanos();
             traffic.next(messages[place]);
         }

@@ -82,6 +82,11 @@ public final class Traffic {
         return dueNanos;
     }
 
+    /** About how many cancels can fall due at one instant. */
+    int mostDueAtOnce() {
+        return workload == Workload.CANCEL_WAVES || workload == Workload.PANIC ? steadyOrders / 4 : 0;
+    }
+
     public void skipIds(long count) {
         lastId += count;
     }

@@ -32,6 +32,8 @@ public enum Workload {
     LISTING_CAPPED,
     /** One pair is left to an auction of up to a million orders, which only {@code bench} holds. */
     AUCTION,
+    /** The same for a cascade of up to 20,000 stops. */
+    STOPS,
     /** Half of the messages are market makers' quotes, each of 20 levels. */
     QUOTES,
     /** See {@link Crash}. */
@@ -55,6 +57,11 @@ public enum Workload {
     /** The share of orders that market makers send. */
     double makerShare() {
         return this == ONE_ACCOUNT ? 1 : isListing() ? 0.2 : 0.7;
+    }
+
+    /** Whether a pair apart from the traffic's has one long piece of work. */
+    public boolean hasSideShow() {
+        return this == AUCTION || this == STOPS;
     }
 
     boolean isListing() {

@@ -31,7 +31,7 @@ public final class Effect {
     public long locked;
     public long paid;
     public long released;
-    long received;
+    public long received;
     /** Units of either asset that were locked, and released again. */
     public long strayLock;
 
@@ -84,6 +84,12 @@ public final class Effect {
     public void trade(Pair terms, long price, long quantity, long fee) {
         paid += Money.lock(terms, side, price, quantity);
         received += Money.received(terms, side, price, quantity) - fee;
+    }
+
+    /** A maker's is in the asset that it pays, so it comes to the same as paying less. */
+    public void rebate(long units) {
+        paid -= units;
+        released += units;
     }
 
     public Effect transfer(int asset, long units) {

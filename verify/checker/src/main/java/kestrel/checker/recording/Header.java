@@ -1,6 +1,6 @@
 package kestrel.checker.recording;
 
-/** A record's first word. From the top: pair (32 bits), length in words (20), two small codes (4 each), kind (4). */
+/** A record's first word. From the top: pair (32 bits), length in words (19), two small codes (5 and 4), kind (4). */
 public final class Header {
     // From a recorder to the pair stage.
     public static final int SENT = 0;
@@ -41,11 +41,30 @@ public final class Header {
 
     public static final int PULLS_LADDER = 6;
 
+    /** Or it has the terms that a request was accepted with. */
+    public static final int GIVES_TERMS = 7;
+    /** Or it goes to every stage: what an operator sets, with a second code of 1 once that is confirmed, or a limit by value that is sent. */
+    public static final int SETS_ACCOUNT = 8;
+
+    public static final int SETS_CLASS = 9;
+    public static final int LIMITS_VALUE = 10;
+
+    /** Or an operator asks for the end of a listing. */
+    public static final int ENDS_LISTING = 11;
+
+    /** Or it says that a stop enters the book. */
+    public static final int TRIGGERS = 15;
+
     /** Where an event of a level has that level's price, negated for an ask. */
     public static final int LEVEL = 10;
 
+    /** Where a fill has its rebate, if any. */
+    public static final int REBATE = LEVEL + 1;
     /** Where a quote's levels start: a price and a quantity for each bid, and then for each ask. */
     public static final int LEVELS = OPTIONS + 5;
+
+    /** Where any other request has its stop price, if it has one. */
+    public static final int STOP_PRICE = LEVELS;
 
     /** Where every record has its tick and, if it has one, its account. */
     public static final int TICK = 1;
@@ -55,7 +74,7 @@ public final class Header {
     private Header() {}
 
     public static long of(int kind, int length, int pair, int firstCode, int secondCode) {
-        return ((long) pair << 32) | ((long) length << 12) | (firstCode << 8) | (secondCode << 4) | kind;
+        return ((long) pair << 32) | ((long) length << 13) | (firstCode << 8) | (secondCode << 4) | kind;
     }
 
     public static int kind(long header) {
@@ -63,7 +82,7 @@ public final class Header {
     }
 
     public static int firstCode(long header) {
-        return ((int) header >>> 8) & 15;
+        return ((int) header >>> 8) & 31;
     }
 
     public static int secondCode(long header) {
@@ -71,7 +90,7 @@ public final class Header {
     }
 
     public static int length(long header) {
-        return (int) header >>> 12;
+        return (int) header >>> 13;
     }
 
     /** A word that only some records of a kind have, or zero. */

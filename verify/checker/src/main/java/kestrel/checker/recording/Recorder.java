@@ -7,9 +7,11 @@ import kestrel.checker.Action;
 import kestrel.checker.History;
 import kestrel.checker.Level;
 import kestrel.checker.Liquidity;
+import kestrel.checker.OrderTerms;
 import kestrel.checker.Outcome;
 import kestrel.checker.Phase;
 import kestrel.checker.QuoteOutcome;
+import kestrel.checker.Rates;
 import kestrel.checker.Rejection;
 import kestrel.checker.Removal;
 import kestrel.checker.SelfTrade;
@@ -33,6 +35,8 @@ public final class Recorder implements History {
     private long clockMicros;
     private long venueMicros;
     private long nextLevel;
+    private long nextStopPrice;
+    private long nextRebate;
 
     public Recorder(Sink[] stages, AtomicLong clock, int recordsPerTick) {
         this.stages = stages;
@@ -74,6 +78,17 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void nextHasStop(long stopPrice) {
+        nextStopPrice = stopPrice;
+    }
+
+    @Override
+    public void triggered(long account, long id, int pair, long pairSeq) {
+        put(account, id, pairSeq, venueMicros);
+        send(pair, Header.of(Header.REFUSED, 6, pair, Header.TRIGGERS, 0));
+    }
+
+    @Override
     public void sentCancel(long account, long id, int pair, long target) {
         sent(account, id, pair, Action.CANCEL, Side.BUY, 0, 0, target);
     }
@@ -104,6 +119,38 @@ public final class Recorder implements History {
     }
 
     @Override
+    public void sentValueLimit(long account, long id, int pair, long units, long windowMicros) {
+        put(account, 0, 0, 0);
+        sendToAll(Header.of(Header.REFUSED, 4, pair, Header.LIMITS_VALUE, 0));
+        sent(account, id, pair, Action.PROTECT, Side.BUY, 1, units, windowMicros);
+    }
+
+    @Override
+    public void accountSet(long account, long feeClass, long firm, boolean confirmed) {
+        put(account, 0, feeClass, firm);
+        sendToAll(Header.of(Header.REFUSED, 6, 0, Header.SETS_ACCOUNT, confirmed ? 1 : 0));
+    }
+
+    @Override
+    public void feeClassSet(long feeClass, Rates rates, boolean confirmed) {
+        put(0, feeClass, rates.maker(), rates.taker());
+        sendToAll(Header.of(Header.REFUSED, 6, 0, Header.SETS_CLASS, confirmed ? 1 : 0));
+    }
+
+    @Override
+    public void hasTerms(long account, int pair, long pairSeq, OrderTerms terms) {
+        Rates rates = terms.rates();
+        put(account, pairSeq, rates == null ? 0 : rates.maker(), rates == null ? 0 : rates.taker());
+        words[6] = terms.firm();
+        send(pair, Header.of(Header.REFUSED, 7, pair, Header.GIVES_TERMS, rates == null ? 0 : 1));
+    }
+
+    @Override
+    public void nextFillHasRebate(long units) {
+        nextRebate = units;
+    }
+
+    @Override
     public void nextIsOfLevel(Side side, long price) {
         nextLevel = side == Side.BUY ? price : -price;
     }
@@ -119,10 +166,10 @@ public final class Recorder implements History {
     }
 
     @Override
-    public void pulled(long account, int pair, long pairSeq) {
+    public void pulled(long account, int pair, long pairSeq, Removal cause) {
         put(account, 0, pairSeq, clockMicros);
         words[6] = venueMicros;
-        send(pair, Header.of(Header.REFUSED, 7, pair, Header.PULLS_LADDER, 0));
+        send(pair, Header.of(Header.REFUSED, 7, pair, Header.PULLS_LADDER, cause.ordinal()));
     }
 
     @Override
@@ -162,6 +209,12 @@ public final class Recorder implements History {
         words[7] = venueMicros;
         words[8] = clockMicros;
         send(pair, Header.of(Header.REFUSED, 9, pair, Header.CHANGES_PHASE, phase.ordinal()));
+    }
+
+    @Override
+    public void listingEnds(int pair, int nextId, long basePerLot, long quotePerTickLot) {
+        put(0, nextId, basePerLot, quotePerTickLot);
+        send(pair, Header.of(Header.REFUSED, 6, pair, Header.ENDS_LISTING, 0));
     }
 
     @Override
@@ -210,7 +263,9 @@ public final class Recorder implements History {
         put(account, id, pairSeq, price);
         words[6] = quantity;
         words[7] = venueMicros;
-        sendEvent(Header.RESTING, 8, pair, side.ordinal(), 0);
+        words[8] = nextStopPrice;
+        sendEvent(Header.RESTING, nextStopPrice == 0 ? 8 : 9, pair, side.ordinal(), 0);
+        nextStopPrice = 0;
     }
 
     @Override
@@ -283,9 +338,11 @@ public final class Recorder implements History {
         put(account, id, price, quantity);
         words[6] = extra;
         int length = Header.OPTIONS;
-        if (hasOptions || clockMicros != 0) {
+        if (hasOptions || clockMicros != 0 || nextStopPrice != 0) {
             putOptions();
-            length = Header.LEVELS;
+            words[Header.STOP_PRICE] = nextStopPrice;
+            length = Header.STOP_PRICE + (nextStopPrice == 0 ? 0 : 1);
+            nextStopPrice = 0;
         }
         send(pair, Header.of(Header.SENT, length, pair, action.ordinal(), side.ordinal()));
     }
@@ -309,12 +366,21 @@ public final class Recorder implements History {
     }
 
     private void sendEvent(int kind, int length, int pair, int firstCode, int secondCode) {
-        if (nextLevel != 0) {
+        boolean isLong = (nextLevel | nextRebate) != 0;
+        if (isLong) {
             Arrays.fill(words, length, Header.LEVEL, 0);
             words[Header.LEVEL] = nextLevel;
+            words[Header.REBATE] = nextRebate;
         }
-        send(pair, Header.of(kind, nextLevel == 0 ? length : Header.LEVEL + 1, pair, firstCode, secondCode));
+        send(pair, Header.of(kind, isLong ? Header.REBATE + 1 : length, pair, firstCode, secondCode));
         nextLevel = 0;
+        nextRebate = 0;
+    }
+
+    private void sendToAll(long header) {
+        for (int stage = 0; stage < stages.length; stage++) {
+            send(stage, header);
+        }
     }
 
     private void put(long account, long first, long second, long third) {

@@ -335,7 +335,8 @@ class OrderFeedTest {
                             last.quantity,
                             filled.getOrDefault(end.clientOrderId, 0L),
                             Objects.requireNonNull(end.outcome),
-                            "");
+                            "",
+                            0);
                 })
                 .toList();
     }

@@ -1,0 +1,61 @@
+package kestrel.replication;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.replication.watch.Triage;
+
+/**
+ * How long each partition has owed the order log's leader a batch. An idle venue writes nothing, so a partition owes one only once
+ * another has had work for the lanes, or while it has no leader.
+ */
+final class Silences {
+    /** A failover takes a fraction of this. */
+    static final long AWAY_MILLIS = 1000;
+
+    private static final long PROBE_MILLIS = 200;
+    private static final long NOT_OWED = Long.MAX_VALUE;
+
+    private final Leaders leaders;
+    private final Triage triage;
+    private final long[] owedSince = new long[Long.SIZE];
+
+    Silences(Leaders leaders, Triage triage) {
+        this.leaders = leaders;
+        this.triage = triage;
+        Arrays.fill(owedSince, NOT_OWED);
+    }
+
+    long millis(int partition, long nowNanos) {
+        return owedSince[partition] == NOT_OWED ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - owedSince[partition]);
+    }
+
+    void onBatch(int partition, boolean hasWork, int partitions, long nowNanos) {
+        for (int other = 0; hasWork && other < partitions; other++) {
+            owedSince[other] = Math.min(owedSince[other], nowNanos);
+        }
+        owedSince[partition] = NOT_OWED;
+    }
+
+    void tick(int partitions, long lastStamp, long nowNanos) {
+        for (int partition = 0; partition < partitions; partition++) {
+            if (!triage.isLed(partition, nowNanos)) {
+                owedSince[partition] = Math.min(owedSince[partition], nowNanos);
+            }
+            if (millis(partition, nowNanos) >= PROBE_MILLIS) {
+                probe(partition, lastStamp);
+            }
+        }
+    }
+
+    /** Asks for a batch after this stamp. */
+    void probe(int partition, long lastStamp) {
+        Link leader = leaders.leader(partition);
+        if (leader != null) {
+            leader.begin(MessageType.DEMAND).i64(lastStamp + 1);
+            leader.send();
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC;
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.funds.Balance;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import org.junit.jupiter.api.Test;
+
+/** What funds does for stops. The shard's rules have tests of their own. */
+class StopTest extends Story {
+    /** Several pieces of a cascade. */
+    private static final int STOPS = 1000;
+
+    StopTest() {
+        super(Limits.DEFAULT);
+        transfer("more", new Row(ANN, USD, 2 * STOPS), new Row(BOB, BTC, 2 * STOPS));
+    }
+
+    @Test
+    void aReadWaitsForTheWholeCascadeOfAnEarlierRequest() {
+        answers(buy(1, BTC_USD, 1, STOPS + 1));
+        for (int id = 1; id <= STOPS; id++) {
+            client.send(sell(id, BTC_USD, 1, 1).withStop(1));
+        }
+        venue.run();
+        List<Balance> read = new ArrayList<>();
+        client.onReply = reply -> read.addAll(((Reply.Balances) reply).rows());
+
+        client.send(sell(STOPS + 1, BTC_USD, 1, 1));
+        client.call(new Call.ReadBalances(1, ANN));
+        venue.run();
+
+        assertThat(read).isNotEmpty().allMatch(balance -> balance.locked() == 0);
+    }
+
+    @Test
+    void aStopWithoutAPositivePriceOrABudgetIsRejected() {
+        Request unlimited = new Request().market(ANN, 2, BTC_USD, Side.BUY, 1, 0);
+
+        assertThat(answers(buy(1, BTC_USD, 1, 1).withStop(0), unlimited.withStop(5)))
+                .containsExactly("bad_price", "bad_amount");
+    }
+
+    @Test
+    void noClientCanSendAStopAsAlreadyTriggered() {
+        assertThat(answers(buy(1, BTC_USD, 1, 1).withStop(5).trigger())).containsExactly("unsupported");
+    }
+
+    @Test
+    void aStopMarketOrderOutlastsAFailoverAndEndsWithAMassCancel() {
+        assertThat(answers(
+                        new Request().market(ANN, 1, BTC_USD, Side.BUY, 1, 70).withStop(5)))
+                .containsExactly("locked 70");
+        failOver();
+        assertThat(openIds()).containsExactly(1L);
+
+        answers(new Request().massCancel(ANN, 2, Request.ALL_PAIRS));
+
+        assertThat(openIds()).isEmpty();
+    }
+}

@@ -1,0 +1,174 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.CascadeMark;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestCodec;
+import kestrel.protocol.ResultWriter;
+import kestrel.state.PairRegistry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enters the stops that an order or an uncross has triggered, and those that their own trades trigger. One that outlasts its entry
+ * keeps the shard's later input waiting, and {@link #run} is then the first thing in the next.
+ *
+ * <p>An order's prices only ever move one way. So its first and its last queue the same stops, in the same order, as all of them would,
+ * and a trade need not look at any stop.
+ */
+final class Cascade {
+    private static final int IDLE = -1;
+
+    private final PairRegistry pairs;
+    private final WaitingStops waiting;
+    private final StopOrders stops;
+    private final Matcher matcher;
+    private final Expiries expiries;
+    private final PriceLimits limits;
+    private final Phases phases;
+    private final WorkBudget budget;
+    private final ResultWriter results;
+    private final Request entering = new Request();
+
+    private int pair = IDLE;
+    /** Null after an uncross, which has a prompt or a request waiting behind it. */
+    private @Nullable CascadeMark cause;
+
+    Cascade(
+            PairRegistry pairs,
+            WaitingStops waiting,
+            StopOrders stops,
+            Matcher matcher,
+            Expiries expiries,
+            PriceLimits limits,
+            Phases phases,
+            WorkBudget budget,
+            ResultWriter results) {
+        this.pairs = pairs;
+        this.waiting = waiting;
+        this.stops = stops;
+        this.matcher = matcher;
+        this.expiries = expiries;
+        this.limits = limits;
+        this.phases = phases;
+        this.budget = budget;
+        this.results = results;
+    }
+
+    boolean isUnderWay() {
+        return pair != IDLE;
+    }
+
+    /** If so, the first record that the shard has put off has had all its events. */
+    boolean followsRequest() {
+        return cause != null;
+    }
+
+    /** The stop that is in the middle of its trades. */
+    @Nullable
+    Request cutShort() {
+        return isUnderWay() && matcher.isCutShort() ? entering : null;
+    }
+
+    /** Comes after a request's last event. Returns as {@link #run} does. */
+    boolean follow(Request request) {
+        return stops.firstPrice() == 0 || followTrades(request);
+    }
+
+    /** The price is zero if nothing has crossed. Returns as {@link #run} does. */
+    boolean followUncross(int uncrossed, long price) {
+        pair = uncrossed;
+        stops.setFirstPrice(price);
+        return run();
+    }
+
+    /** Returns false if the entry is full before the queue is empty, or the breaker has tripped. */
+    boolean run() {
+        if (matcher.isCutShort()) {
+            matcher.resume(entering);
+        }
+        while (!matcher.isCutShort()) {
+            if (queueNext(pair)) {
+                budget.spend(WorkBudget.MAKER);
+            } else if (phases.collects(pair) || waiting.firstQueued(pair) == NONE) {
+                finish();
+                return true;
+            } else if (!budget.isSpent()) {
+                enterFirst();
+                continue;
+            }
+            if (budget.isSpent()) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    void save(Encoder out) {
+        out.signed(pair).flag(cause != null);
+        if (cause != null) {
+            cause.write(out);
+        }
+        stops.save(out);
+        if (cutShort() != null) {
+            RequestCodec.forAccepted().write(entering, out);
+        }
+    }
+
+    /** After the matcher's. */
+    void load(Decoder in) {
+        pair = (int) in.signed();
+        cause = in.flag() ? CascadeMark.read(in) : null;
+        stops.load(in);
+        if (cutShort() != null) {
+            RequestCodec.forAccepted().read(in.u8(), in, entering);
+        }
+    }
+
+    private boolean followTrades(Request request) {
+        if (!queueNext(request.pair)) {
+            return true;
+        }
+        pair = request.pair;
+        cause = new CascadeMark(request.account, pair, stops.pairSeq(), 0);
+        results.cascade(cause);
+        return run();
+    }
+
+    /** Returns false once the last order's trades trigger no more. */
+    private boolean queueNext(int traded) {
+        while (stops.firstPrice() != 0) {
+            if (waiting.queueNext(traded, stops.firstPrice())) {
+                return true;
+            }
+            long last = limits.lastPrice(traded);
+            stops.setFirstPrice(stops.firstPrice() == last ? 0 : last);
+        }
+        return false;
+    }
+
+    /** Each piece has a later time, so orders may have expired since the last. That can empty the queue, or fill the entry. */
+    private void enterFirst() {
+        boolean expiredLeft = expiries.endDue();
+        int stop = waiting.firstQueued(pair);
+        if (stop == NONE) {
+            return;
+        }
+        waiting.read(stop, entering).trigger();
+        if (!expiredLeft || expiries.clearWayFor(entering)) {
+            waiting.remove(stop);
+            matcher.process(entering, NONE);
+            budget.spend(WorkBudget.STOP);
+        }
+    }
+
+    private void finish() {
+        if (cause != null) {
+            results.cascade(cause.endingAt(pairs.lastPairSeq(pair)));
+        }
+        pair = IDLE;
+        cause = null;
+    }
+}

@@ -1,0 +1,161 @@
+package kestrel.matching;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.protocol.FeeRates;
+import kestrel.protocol.OrderState;
+import kestrel.protocol.Pair;
+import kestrel.protocol.Side;
+import kestrel.protocol.Trade;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One order of {@link Books}, read once. It keeps the order's place and its {@link Extras} in step, whatever trades with it or ends
+ * it. The object is reused, and its fields tell of the order as it was at the last {@link #read}.
+ */
+final class RestingOrder {
+    int slot;
+    long account;
+    /** Its key in the books. See {@link #id}. */
+    long key;
+
+    int traits;
+    long price;
+    /** In lots, including what has filled. */
+    long total;
+
+    long open;
+
+    int pair;
+    private int ladder;
+
+    private final Books books;
+    private final Extras extras;
+    private final QuotedLevels quoted;
+
+    RestingOrder(Books books, Extras extras, QuotedLevels quoted) {
+        this.books = books;
+        this.extras = extras;
+        this.quoted = quoted;
+    }
+
+    /** For reading a second order at the same time. */
+    RestingOrder another() {
+        return new RestingOrder(books, extras, quoted);
+    }
+
+    RestingOrder read(int order) {
+        int level = books.level(order);
+        slot = order;
+        account = books.account(order);
+        key = books.clientOrderId(order);
+        traits = books.traits(order);
+        total = books.total(order);
+        open = books.open(order);
+        ladder = books.levels().ladderOf(level);
+        price = books.levels().price(level);
+        pair = Levels.pairOf(ladder);
+        return this;
+    }
+
+    /** Reads the order if it rests on the pair, and returns null if not. */
+    @Nullable
+    RestingOrder find(long owner, long id, int onPair, int likelySlot) {
+        int order = books.find(owner, id, likelySlot);
+        return order != NONE && read(order).pair == onPair ? this : null;
+    }
+
+    Side side() {
+        return Levels.sideOf(ladder);
+    }
+
+    boolean has(int anyTrait) {
+        return Traits.has(traits, anyTrait);
+    }
+
+    boolean isLevel() {
+        return has(Traits.LEVEL);
+    }
+
+    /** The id that its owner knows it by, which for a level is its quote's. */
+    long id() {
+        return isLevel() ? quoted.quoteId(slot) : key;
+    }
+
+    long rates() {
+        return has(Traits.FEE_CLASS) ? books.rates(slot) : FeeRates.OF_PAIR;
+    }
+
+    long firm() {
+        return has(Traits.FIRM) ? books.firm(slot) : 0;
+    }
+
+    /** For the self-trade rule. A firm of zero is none. */
+    boolean isOf(long owner, long firm) {
+        return account == owner || (firm != 0 && firm() == firm);
+    }
+
+    long lock(Pair pair) {
+        return pair.paid(side(), price, open);
+    }
+
+    boolean hasTraded() {
+        return open < total && extras.keepsTotals();
+    }
+
+    OrderState describe() {
+        return extras.describe(account, key, price, total, open);
+    }
+
+    /** As a trade that has been counted will leave it. Null unless it is tracked. */
+    @Nullable
+    OrderState describeAfter(long lots) {
+        return has(Traits.TRACKED) ? extras.describe(account, key, price, total, open - lots) : null;
+    }
+
+    /** Names it as a trade's maker. */
+    void make(Trade trade) {
+        trade.makerAccount = account;
+        trade.makerOrder = id();
+        trade.makerIsLevel = isLevel();
+        trade.makerTotal = total;
+        trade.makerRates = rates();
+        trade.makerPostOnly = has(Traits.POST_ONLY);
+    }
+
+    long filledAfter(long lots) {
+        return total - open + lots;
+    }
+
+    /** Counts a trade before the order is filled, and returns the value of all its fills. */
+    long count(Trade trade) {
+        return extras.addFill(account, key, traits, total - open, trade, open > trade.quantity);
+    }
+
+    /** Returns whether that was all of it, so that it has left the book. */
+    boolean fill(long lots) {
+        if (lots == open) {
+            discard();
+        } else {
+            books.fill(slot, lots);
+        }
+        return lots == open;
+    }
+
+    /** Takes an order that has ended off the book. */
+    void discard() {
+        if (isLevel()) {
+            quoted.unlink(account, pair, side(), slot);
+        }
+        remove();
+    }
+
+    /** As {@link #discard}, but a level stays in its list. */
+    void remove() {
+        boolean hasTraded = hasTraded();
+        if (hasTraded || has(Extras.ANY)) {
+            extras.remove(account, key, traits, hasTraded);
+        }
+        books.remove(slot);
+    }
+}

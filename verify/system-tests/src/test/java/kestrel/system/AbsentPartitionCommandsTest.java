@@ -1,0 +1,31 @@
+package kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+@Timeout(600)
+class AbsentPartitionCommandsTest {
+    @Test
+    void theLedgerIsReadAndAPairHaltedWithoutThePartitionOfTheOddAccounts(@TempDir Path files) {
+        try (TestCluster cluster = new TestCluster(files.resolve("venue"), "--partitions=2")) {
+            cluster.upAndFund();
+            cluster.trade(200);
+            String trades = cluster.succeed("trades");
+            String statement = cluster.succeed("statement", "--account=2");
+            cluster.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
+
+            assertThat(cluster.succeed("trades")).isEqualTo(trades);
+            assertThat(cluster.succeed("statement", "--account=2")).isEqualTo(statement);
+            cluster.succeed("pair state", "BTC-USD", "halted");
+            cluster.succeed("account freeze", "2");
+            assertThat(cluster.succeed("operations")).contains("halted");
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package kestrel.system.doors;
+
+import static kestrel.system.doors.QuickFix.TRADING;
+import static kestrel.system.doors.QuickFix.expect;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import kestrel.audit.Audit;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Key;
+import kestrel.protocol.Pair;
+import kestrel.system.doors.WebClient.Socket;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import quickfix.Message;
+import quickfix.SocketInitiator;
+
+/** Stops through each API, on a venue whose broker and other traders are in different funds partitions. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StopsTest {
+    @AutoClose
+    private final TestVenue venue = new TestVenue(false, Tuning.DEFAULT, 2);
+
+    @AutoClose
+    private final WebClient web = venue.web(0, venue.folder().operator());
+
+    private final Schemas schemas = new Schemas(web.get("/openapi.json").body());
+    private Pair pair;
+    private long broker;
+    private long buyer;
+    private long seller;
+    private long lastId;
+
+    @BeforeEach
+    void tradeAtTen() {
+        pair = venue.newPair();
+        broker = venue.newAccount();
+        buyer = venue.newAccount();
+        seller = venue.newAccount();
+        tradeAt("10");
+    }
+
+    @AfterAll
+    void everyUnitIsAccountedFor() {
+        assertThat(Audit.run(venue.folder().spec()).passed()).isTrue();
+    }
+
+    @Test
+    void aStopIsPlacedListedMovedAndTriggeredOverHttpAndWebSocketAsTheirDescriptionSays() throws InterruptedException {
+        Socket own = web.stream("accounts=" + broker);
+        own.send(body(broker, "'op':'new','side':'sell','type':'stop_market','stop_price':'8','quantity':'2'"));
+        long stop = lastId;
+        own.awaitReport("{'event':'accepted','stop_price':'8','locked':'2'}");
+        own.awaitReport("{'event':'waiting','stop_price':'8','quantity':'2','pair_seq':3}");
+        order(broker, "'side':'buy','type':'stop_limit','stop_price':'12','price':'13','quantity':'1'");
+        order(buyer, "'side':'buy','price':'8.9','quantity':'5'");
+        web.post("/v1/replaces", body(broker, "'stop_price':'9','quantity':'3','target_client_order_id':" + stop));
+        own.awaitReport("{'event':'waiting','stop_price':'9','quantity':'3'}");
+
+        assertThat(schemas.check(web.get("/v1/orders?account=" + broker).body(), "Orders")
+                        .findValuesAsString("stop_price"))
+                .containsExactlyInAnyOrder("9", "12");
+        web.get("/v1/status?account=" + broker + "&client_order_id=" + stop)
+                .is(200, "{'state':'open','stop_price':'9'}");
+        TestVenue.await(() ->
+                web.get("/v1/depth?pair=" + pair.name()).body().path("seq").asLong() == 6);
+        assertThat(web.get("/v1/depth?pair=" + pair.name()).body().findValuesAsString("price"))
+                .containsExactly("8.9");
+
+        tradeAt("9");
+
+        own.awaitReport("{'event':'triggered','pair_seq':9}");
+        own.awaitReport("{'event':'fill','price':'8.9','quantity':'3','liquidity':'taker','pair_seq':9}");
+        own.awaitReport("{'event':'done','reason':'filled'}");
+        own.reports.forEach(report -> schemas.check(report, "Report"));
+        assertThat(web.get("/v1/orders?account=" + broker).body().findValuesAsString("stop_price"))
+                .containsExactly("12");
+    }
+
+    @Test
+    void badTermsAreRejectedAndAMassCancelClosesAStop() throws InterruptedException {
+        String sell = "'side':'sell','quantity':'1',";
+        web.post("/v1/orders", body(broker, sell + "'type':'stop_market'")).is(400, "{'error':'malformed'}");
+        web.post("/v1/orders", body(broker, sell + "'type':'stop_market','stop_price':'0'"))
+                .is(422, "{'reason':'bad_price'}");
+        web.post("/v1/orders", body(broker, sell + "'type':'stop_market','stop_price':'8.0001'"))
+                .is(422, "{'reason':'off_tick'}");
+        web.post("/v1/orders", body(broker, sell + "'price':'8','stop_price':'8'"))
+                .is(422, "{'reason':'bad_price'}");
+        String buy = "'side':'buy','quantity':'1','type':'stop_market','stop_price':'11'";
+        web.post("/v1/orders", body(broker, buy)).is(422, "{'reason':'bad_amount'}");
+
+        String capped = body(broker, buy + ",'max_spend':'12'");
+        web.post("/v1/orders", capped).is(200, "{'locked':'12'}");
+        web.post("/v1/orders", capped.replace("'11'", "'12'")).is(409, "{'reason':'duplicate_id'}");
+        web.post("/v1/mass-cancels", body(broker, "'label':'all'")).is(200, "{}");
+
+        assertThat(web.get("/v1/balances?account=" + broker).body().findValuesAsString("locked"))
+                .containsOnly("0");
+        String closed = "/v1/orders/closed?account=" + broker;
+        TestVenue.await(() -> !web.get(closed).body().path("orders").isEmpty());
+        assertThat(schemas.check(web.get(closed).body(), "ClosedOrders").findValuesAsString("stop_price"))
+                .containsExactly("11");
+    }
+
+    @Test
+    void aStockFixEnginePlacesMovesAndCancelsStopsAndHearsOneEnter() throws Exception {
+        BlockingQueue<Message> heard = new LinkedBlockingQueue<>();
+        SocketInitiator initiator = QuickFix.connect(venue.folder(), venue.issue(Key.Access.TRADE, broker), heard);
+        try {
+            send("35=D|11=early|40=3|99=10|38=1");
+            expect(heard, "150=4|11=early|40=3|99=10|58=would_trigger");
+            send("35=D|11=market|40=3|99=5|38=1|59=1");
+            expect(heard, "150=0|39=0|11=market|40=3|99=5|636=N");
+            send("35=D|11=limit|40=4|99=8|44=7|38=2");
+            send("35=G|11=moved|41=limit|40=4|99=9|44=8|38=2");
+            expect(heard, "150=5|11=moved|41=limit|40=4|99=9|44=8|636=N");
+            send("35=H|11=moved");
+            expect(heard, "150=I|39=0|40=4|99=9");
+
+            order(buyer, "'side':'buy','price':'8.9','quantity':'1'");
+            tradeAt("9");
+
+            expect(heard, "150=D|39=0|11=moved|40=2|44=8|58=triggered");
+            expect(heard, "150=F|39=1|11=moved|31=8.9|636=Y");
+            send("35=G|11=again|41=moved|40=4|99=7|44=6|38=2");
+            expect(heard, "35=9|11=again|39=1");
+            send("35=F|11=end|41=market|38=1");
+            expect(heard, "150=4|11=end|41=market|40=3|99=5");
+        } finally {
+            initiator.stop(true);
+        }
+    }
+
+    private void send(String fields) {
+        QuickFix.send(TRADING, fields + "|54=2|55=" + pair.name());
+    }
+
+    private void tradeAt(String price) {
+        order(buyer, "'side':'buy','quantity':'1','price':'" + price + "'");
+        order(seller, "'side':'sell','quantity':'1','price':'" + price + "'");
+    }
+
+    /** Returns once it has been matched. */
+    private void order(long account, String terms) {
+        web.post("/v1/orders", body(account, terms)).is(200, "{}");
+        web.get("/v1/orders?account=" + account).is(200, "{}");
+    }
+
+    private String body(long account, String terms) {
+        return "{'account':%s,'client_order_id':%s,'pair':'%s',%s}".formatted(account, ++lastId, pair.name(), terms);
+    }
+}

@@ -55,15 +55,6 @@ public final class SimCommand implements Runnable {
     @Option(names = "--quotes", description = "Have traders quote ladders too, and set their protection.")
     boolean withQuotes;
 
-<<<<<<< HEAD
-    /** It is off so that a seed keeps its story. Use it after a change to quotes or auctions. */
-    @Option(
-            names = "--everything",
-            description =
-                    "Quotes and auctions, with halts and changes of breakers. With --fix, MassQuotes and limits by value.")
-    boolean withEverything;
-
-=======
     /** Off for the same reason (journal/stops.md). Use it after a change to matching or to funds' feedback. */
     @Option(names = "--stops", description = "Have traders place and move stops too.")
     boolean withStops;
@@ -78,11 +69,16 @@ public final class SimCommand implements Runnable {
     @Option(names = "--relist", description = "Relist and delist pairs.")
     boolean withRelist;
 
+    /** Off for the same reason. Use it before a release. */
+    @Option(
+            names = "--everything",
+            description = "All of that traffic, with halts and changes of breakers. With --fix, the quotes are MassQuotes.")
+    boolean withEverything;
+
     /**
      * It finds formats and rules on which two releases disagree, and is off since it needs a second build
      * (journal/rolling-upgrades.md). Use it before a release.
      */
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     @Option(
             names = "--upgrade-from",
             paramLabel = "LIB",
@@ -108,16 +104,9 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
-<<<<<<< HEAD
-        if (withSites
-                && (machines != 0 || withFix || withAuctions || withQuotes || withEverything || upgradeFrom != null)) {
-            throw new CommandException(
-                    "--sites does not go with --machines, --fix, --auctions, --quotes, --everything or --upgrade-from");
-=======
         if (withSites && (machines != 0 || withFix || !features().isEmpty() || upgradeFrom != null)) {
             throw new CommandException(
                     "--sites does not go with --machines, --upgrade-from or an option that adds traffic");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
@@ -126,16 +115,11 @@ public final class SimCommand implements Runnable {
             throw new CommandException(batch.failures().size() + " of " + runs
                     + " runs failed; for a trace, run: kestrel sim --seed "
                     + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
-<<<<<<< HEAD
-                    + (withFix ? " --fix" : "") + (withAuctions ? " --auctions" : "") + (withQuotes ? " --quotes" : "")
-                    + (withEverything ? " --everything" : "") + (withSites ? " --sites" : "")
-=======
                     + (withFix ? " --fix" : "")
-                    + features().stream()
+                    + (withEverything ? " --everything" : "") + namedFeatures().stream()
                             .map(feature -> " --" + Words.of(feature))
                             .collect(Collectors.joining())
                     + (withSites ? " --sites" : "")
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
@@ -161,6 +145,14 @@ public final class SimCommand implements Runnable {
     }
 
     private Set<Feature> features() {
+        Set<Feature> features = namedFeatures();
+        if (withEverything) {
+            features.addAll(Feature.all(withFix));
+        }
+        return features;
+    }
+
+    private Set<Feature> namedFeatures() {
         Set<Feature> features = EnumSet.allOf(Feature.class);
         features.removeIf(feature -> !switch (feature) {
             case AUCTIONS -> withAuctions;
@@ -168,6 +160,7 @@ public final class SimCommand implements Runnable {
             case STOPS -> withStops;
             case TERMS -> withTerms;
             case RELIST -> withRelist;
+            case HALTS, MASS_QUOTES -> false;
         });
         return features;
     }
@@ -190,17 +183,7 @@ public final class SimCommand implements Runnable {
 
     private Result play(long oneSeed, Run.@Nullable Trace trace) {
         if (previous != null) {
-<<<<<<< HEAD
-            return Run.withUpgrade(oneSeed, machines, withAuctions, previous, trace);
-        }
-        if (withEverything) {
-            return Run.withEverything(oneSeed, machines, withFix, trace);
-        }
-        if (withQuotes) {
-            return Run.withQuotes(oneSeed, machines, withFix, withAuctions, trace);
-=======
             return Run.withUpgrade(oneSeed, machines, features(), previous, trace);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
 
         if (withSites) {

@@ -344,13 +344,8 @@ final class Desk {
         } else if (reason == Rejection.AUCTION) {
             phases.rejectedForAuction(request);
         } else if (request.action.isOfLadder()) {
-<<<<<<< HEAD
             if (listed && request.action == Action.QUOTE && !(reason == Rejection.NOT_RECEIVED && request.once)) {
-                rules.quotes.judgeRejection(request, reason);
-=======
-            if (listed && request.action == Action.QUOTE) {
                 named.quotes.judgeRejection(request, reason);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
         } else if (request.action == Action.CANCEL) {
             if (listed && request.account > 0 && request.id > 0 && request.target > 0) {

@@ -87,11 +87,6 @@ final class MakerProtection {
             maker.trips.set(maker.trips.size() - 1, new Sends(maker.protectedAt, request.lastSend));
         }
         maker.protectedAt = request.firstSend;
-<<<<<<< HEAD
-
-        ladders.expect(Event.Kind.QUOTED, request);
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Whether a quote must end for a trip. Each limit by value trips once, and only a later one ends that. */

@@ -148,9 +148,7 @@ record Blueprint(ClusterSpec spec, Venue venue) {
                 IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).toList();
         for (String name : names) {
             Address clients = role == Role.GATEWAY ? new Address(name, 2) : null;
-            // A member keeps its port when it moves to a spare's machine.
-            int port = role == Role.FUNDS ? 3 : 1;
-            processes.add(new ProcessSpec(name, role, new Address(name, port), partition, clients));
+            processes.add(new ProcessSpec(name, role, new Address(name, 1), partition, clients));
         }
         return names;
     }

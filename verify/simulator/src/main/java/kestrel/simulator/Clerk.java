@@ -16,12 +16,9 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
-<<<<<<< HEAD
 import kestrel.protocol.Breaker;
-=======
 import kestrel.protocol.AccountTerms;
 import kestrel.protocol.FeeClass;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
@@ -62,15 +59,12 @@ final class Clerk {
     private final Evidence evidence;
     private final RandomGenerator random;
     private final boolean holdsAuctions;
-<<<<<<< HEAD
     private final boolean halts;
-=======
     private final boolean setsTerms;
     private final boolean relists;
 
     /** The traded pairs, each under its latest id. */
     private final List<Pair> pairs;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** What it was told took effect, in order. It does one thing at a time. */
     private final List<Operation> done = new ArrayList<>();
 
@@ -87,15 +81,11 @@ final class Clerk {
             Treasurer treasurer,
             Evidence evidence,
             Controls controls) {
-<<<<<<< HEAD
-        holdsAuctions = controls.auctions();
-        halts = controls.halts();
-=======
+        halts = controls.has(Feature.HALTS);
         holdsAuctions = controls.has(Feature.AUCTIONS);
         setsTerms = controls.has(Feature.TERMS);
         relists = controls.has(Feature.RELIST);
         pairs = new ArrayList<>(cluster.blueprint.listing().pairs());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         this.world = world;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -122,15 +112,13 @@ final class Clerk {
     /** The ledger must hold each of its actions once, however often it was sent, and none that was declined. */
     void requireLogged(List<Operation> inLedger) {
         Set<Operation.Kind> kinds = EnumSet.range(Operation.Kind.ISSUE_KEY, Operation.Kind.REVERSE_TRADE);
-<<<<<<< HEAD
-        kinds.addAll(List.of(Operation.Kind.SET_HALTED, Operation.Kind.SET_PROTECTION));
-=======
         kinds.addAll(Set.of(
+                Operation.Kind.SET_HALTED,
+                Operation.Kind.SET_PROTECTION,
                 Operation.Kind.SET_FEE_CLASS,
                 Operation.Kind.SET_ACCOUNTS,
                 Operation.Kind.RELIST_PAIR,
                 Operation.Kind.DELIST_PAIR));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         List<Operation> logged = inLedger.stream()
                 .filter(operation -> kinds.contains(operation.kind()))
                 .toList();
@@ -159,7 +147,7 @@ final class Clerk {
         long account = 1 + random.nextLong(scenario.accounts());
         String name = "N" + ++named;
         if (holdsAuctions && random.nextBoolean()) {
-            holdAuction(pair);
+            holdAuction(chosen);
             return;
         }
         if (relists && random.nextInt(3) == 0) {
@@ -191,26 +179,26 @@ final class Clerk {
     }
 
     /** On the way it may halt the pair, or let it fill up with post-only orders. */
-    private void holdAuction(int pair) {
+    private void holdAuction(Pair chosen) {
+        int pair = chosen.id();
         Operation open = new SetPairState(pair, PairState.OPEN);
         Operation end =
                 random.nextBoolean() ? open : new WithReference(open, RequestMix.MIDDLE_TICKS + random.nextInt(-6, 7));
-<<<<<<< HEAD
-        Operation detour = new SetPairState(pair, Dice.pick(random, PairState.KNOWN));
+        Operation detour = new SetPairState(pair, Dice.pick(random, PairState.SETTABLE));
         require(
                 new SetPairState(pair, PairState.AUCTION),
-                _ -> later(() -> inTurn(interruption(pair), () -> forAWhile(detour, end))));
+                _ -> later(() -> inTurn(interruption(chosen), () -> forAWhile(detour, end))));
     }
 
     /** The pair has its own breaker again before it can trade. */
-    private List<Operation> interruption(int pair) {
+    private List<Operation> interruption(Pair pair) {
         if (!halts) {
             return List.of();
         }
-        Protection own = cluster.blueprint.listing().pairs().get(pair).protection();
+        Protection own = pair.protection();
         Breaker other = random.nextBoolean() ? Protection.NONE.breaker() : new Breaker(1, 60_000, 1);
-        Operation change = new SetProtection(pair, own.with(other));
-        Operation back = new SetProtection(pair, own);
+        Operation change = new SetProtection(pair.id(), own.with(other));
+        Operation back = new SetProtection(pair.id(), own);
         Operation halt = new SetHalted(true);
         Operation open = new SetHalted(false);
         return Dice.pick(
@@ -224,18 +212,12 @@ final class Clerk {
             require(operations.getFirst(), venue -> {
                 if (operations.getFirst() instanceof SetHalted) {
                     // To the checker, that sets the state of each pair.
-                    venue.listing()
-                            .pairs()
-                            .subList(0, scenario.pairs())
+                    pairs.stream().map(pair -> venue.listing().pairs().get(pair.id()))
                             .forEach(pair -> evidence.operating(new SetPairState(pair.id(), pair.state())));
                 }
                 later(() -> inTurn(operations.subList(1, operations.size()), then));
             });
         }
-=======
-        Operation detour = new SetPairState(pair, Dice.pick(random, PairState.SETTABLE));
-        require(new SetPairState(pair, PairState.AUCTION), _ -> later(() -> forAWhile(detour, end)));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Only the lot changes, so that the traders' prices in ticks stay within the collar. An auction may have crossed the book. */

@@ -15,10 +15,6 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
-<<<<<<< HEAD
-=======
-import kestrel.protocol.Enrolment;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.Placement;
 import kestrel.protocol.Rulebook;
 import kestrel.simworld.Host;
@@ -36,7 +32,6 @@ final class Cluster {
     final Host watcher;
     final Inspector inspector;
     final LogAgreement logs = new LogAgreement();
-    final SpareMachines spares = new SpareMachines();
     private final Map<String, Machine> byName = new HashMap<>();
     private final SimDisk sharedArchive;
     private final @Nullable Map<String, SimDisk> ownArchives;
@@ -162,20 +157,6 @@ final class Cluster {
         return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", ""));
     }
 
-    /** Whether the log has given this machine's process another address. */
-    boolean isMoved(Machine machine) {
-        return !wiring().spec().process(machine.name()).equals(machine.process);
-    }
-
-    /** It gets a simulated machine of its own, with the spare's address, and takes the old one's place in {@link #machines}. */
-    void startSuccessor(Enrolment successor) {
-        if (machine(successor.name()).isDestroyed()) {
-            latest = latest.with(new Placement(List.of()).withEnrolled(List.of(successor)));
-            machines.remove(machine(successor.name()));
-            addMachine(latest, latest.process(successor.name()), world.host(successor.name() + "'"));
-        }
-    }
-
     private Machine addMachine(ClusterSpec file, ProcessSpec process) {
         return addMachine(file, process, world.host(process.name()));
     }
@@ -185,12 +166,7 @@ final class Cluster {
         SimDisk archive = ownArchives == null
                 ? sharedArchive
                 : ownArchives.computeIfAbsent(host.name(), _ -> host.disk("archive"));
-<<<<<<< HEAD
         var launch = new Program.Launch(file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper);
-=======
-        var launch = new Program.Launch(
-                file, process.name(), disk, archive, blueprint.tradesPerEntry(), hastyHelper, spares);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Machine machine = new Machine(world, process, host, launch, this::isBeyondRepair, this::isFinalized);
         machines.add(machine);
         byName.put(process.name(), machine);

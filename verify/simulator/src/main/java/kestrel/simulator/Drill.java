@@ -20,13 +20,6 @@ enum Drill {
     FULL_BUDGET,
     /** A consumer stays cut from one copy of its upstream, which must be trimmed all the same. */
     CUT_CONSUMER,
-<<<<<<< HEAD
     /** A funds machine that has been replaced returns. See {@link MemberDrill}. */
     REPLACED_MEMBER
-=======
-    /** Two members of a funds group lose their disks at once. See {@link MemberDrills}. */
-    TWO_MEMBERS_LOST,
-    /** A funds member's machine is destroyed, and a spare's takes its place. */
-    MEMBER_HEALED
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 }

@@ -68,12 +68,7 @@ final class Drills {
             case ARCHIVE_AWAY -> unmountArchives();
             case FULL_BUDGET -> fillBudget();
             case CUT_CONSUMER -> cutConsumer();
-<<<<<<< HEAD
             case REPLACED_MEMBER -> new MemberDrill(world, cluster, await, random).play(scenario);
-=======
-            case TWO_MEMBERS_LOST -> new MemberDrills(world, scenario, cluster, await, random).loseTwo();
-            case MEMBER_HEALED -> new MemberDrills(world, scenario, cluster, await, random).healFromSpare();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 

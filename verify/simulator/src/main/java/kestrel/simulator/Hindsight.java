@@ -54,11 +54,7 @@ final class Hindsight {
     /** Requests whose acceptance the trader may yet hear of, although the checker has. */
     private final Set<Id> acceptedEarly = new HashSet<>();
 
-<<<<<<< HEAD
-    /** The same, of sessions that are gone. A later session counts afresh, so its own requests can have these ids. */
-=======
     /** The same from lost sessions. A later session counts afresh, so one of its own requests may look just like these. */
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Set<Id> acceptedInLostSessions = new HashSet<>();
 
     private final List<Request> openMassCancels = new ArrayList<>();

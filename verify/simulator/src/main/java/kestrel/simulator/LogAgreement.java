@@ -29,12 +29,6 @@ final class LogAgreement {
         log.readOn().forEach(entry -> compare(service, entry));
     }
 
-    void forgetAfter(String service, long position) {
-        entries.computeIfAbsent(service, _ -> new TreeMap<>())
-                .tailMap(position, false)
-                .clear();
-    }
-
     /** The furthest that any copy of the log has been seen to reach. */
     long end(String service) {
         NavigableMap<Long, Seen> seen = entries.get(service);

@@ -43,7 +43,6 @@ final class Machine {
     private boolean damaged;
     private boolean foreign;
     private boolean replaced;
-<<<<<<< HEAD
 
     Machine(
             World world,
@@ -53,8 +52,6 @@ final class Machine {
             BooleanSupplier finalized) {
         this(world, process, world.host(process.name()), launch, mayGiveUp, finalized);
     }
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /** {@code mayGiveUp} holds once a run is beyond repair, when stopping on a broken invariant is the right answer. */
     Machine(
@@ -159,17 +156,9 @@ final class Machine {
         downUntilNanos = Long.MAX_VALUE;
     }
 
-<<<<<<< HEAD
     /** It runs on until it hears that another machine has its name. */
     void giveUp() {
         replaced = true;
-=======
-    /** Starts once more, and may then stop because another machine has its name. */
-    void returnReplaced() {
-        replaced = true;
-        downUntilNanos = 0;
-        startIfDue();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         downUntilNanos = Long.MAX_VALUE;
     }
 
@@ -251,7 +240,6 @@ final class Machine {
             host.disk().wipe();
         } else if (!DiskFault.caused(cause)
                 && !(cause.getCause() instanceof NoSuchFileException missing && deleted.contains(missing.getFile()))
-                && !(replaced && message.contains("has been replaced"))
                 && !(damaged && message.endsWith("start the process again") && message.contains("damaged"))
                 && !(replaced && message.contains("has been replaced"))
                 && !(mayGiveUp.getAsBoolean() && message.startsWith("broken invariant"))) {

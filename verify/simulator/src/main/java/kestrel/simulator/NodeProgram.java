@@ -53,7 +53,6 @@ public final class NodeProgram implements Program {
                 ArchiveMark.NONE,
                 OldArchives.UNKNOWN,
                 quirks);
-        node.offerMachine(launch.starter());
     }
 
     @Override
@@ -146,12 +145,7 @@ public final class NodeProgram implements Program {
                     block = new Block(0);
                     log.segments().read(position, log.stored(), log.options().blockBytes(), block);
                     if (block.holds(position) && block.chainAt(position) != chain && !hasOwnHeader(position)) {
-<<<<<<< HEAD
                         // Another segment's entries, which follow on from nothing that this copy has let out.
-=======
-                        // Another segment's bytes. They are entries too, but follow on from nothing that this copy has
-                        // let out.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                         block.clear();
                     }
                 }

@@ -1,9 +1,9 @@
 package kestrel.simulator;
 
-import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,38 +17,26 @@ record Plot(boolean grows, boolean ownArchives, @Nullable Drill drill, boolean o
     static final Plot GROWTH = new Plot(true, false, null, false, List.of());
 
     private static final int ONE_IN = 4;
-<<<<<<< HEAD
     private static final List<Drill> REPAIRS = Stream.of(Drill.values())
             .filter(drill -> drill != Drill.TIMERS && drill != Drill.REPLACED_MEMBER)
             .toList();
-=======
-    private static final List<Drill> REPAIRS = List.copyOf(EnumSet.range(Drill.TORN_TAILS, Drill.CUT_CONSUMER));
-    private static final List<Drill> LOSSES =
-            List.of(Drill.TWO_MEMBERS_LOST, Drill.TWO_MEMBERS_LOST, Drill.MEMBER_HEALED);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /** Only a cluster whose size the seed picks grows or has a drill. */
     static Plot draw(long seed, int machines) {
         boolean grows = machines == 0 && Math.floorMod(seed, ONE_IN) == 0;
         boolean drills = machines == 0 && Math.floorMod(seed, ONE_IN) == 1;
         boolean guards = machines == 0 && Math.floorMod(seed, ONE_IN) == 2;
-        boolean losesMembers = machines == 0 && Math.floorMod(seed, ONE_IN) == 3;
         RandomGenerator random = new SplittableRandom(seed ^ 0x9107).split();
         return new Plot(
                 grows,
                 drills && Math.floorMod(seed, 2 * ONE_IN) == 1,
-                drills || losesMembers
-                        ? Dice.pick(new SplittableRandom(seed), drills ? REPAIRS : LOSSES)
-                        : guards ? Drill.TIMERS : null,
+                drills ? Dice.pick(new SplittableRandom(seed), REPAIRS) : guards ? Drill.TIMERS : null,
                 machines == 0 && random.nextInt(ONE_IN) == 0,
                 Fault.OF_PLOTS.stream().filter(_ -> random.nextInt(ONE_IN) == 0).toList());
     }
 
     Scenario applyTo(Scenario drawn) {
         Scenario scenario = drawn.withMore(moreFaults);
-        if (drill == Drill.MEMBER_HEALED) {
-            return scenario.withQuickHealing();
-        }
         return drill == Drill.FULL_BUDGET ? scenario.withSmallBudget() : scenario;
     }
 }

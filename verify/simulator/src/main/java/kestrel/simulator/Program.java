@@ -8,7 +8,6 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
-import kestrel.replication.watch.MemberReplacement;
 
 /**
  * What the simulator sees of a running node. The next release's simulator uses this release's nodes through it (see
@@ -20,14 +19,7 @@ public interface Program extends Agent {
         Program start(Launch launch, Platform platform);
     }
 
-    record Launch(
-            ClusterSpec spec,
-            String name,
-            Disk disk,
-            Disk archive,
-            int tradesPerEntry,
-            boolean hastyHelper,
-            MemberReplacement.Starter starter) {}
+    record Launch(ClusterSpec spec, String name, Disk disk, Disk archive, int tradesPerEntry, boolean hastyHelper) {}
 
     /** The node's copy of one service's log. */
     interface HeldLog {

@@ -73,7 +73,7 @@ public final class Run {
     private @Nullable FixFirms fix;
     private @Nullable Onlooker onlooker;
     private final @Nullable Drill drill;
-    private boolean massQuotes;
+    private final boolean massQuotes;
     private boolean stormless;
     private boolean funded;
 
@@ -126,14 +126,9 @@ public final class Run {
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
         evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
-<<<<<<< HEAD
-        treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.halts());
-        grower = plot.grows() ? new Grower(seed, world, cluster, treasurer, ordered) : null;
-=======
 
-        treasurer = new Treasurer(world, scenario, blueprint, evidence);
+        treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.has(Feature.HALTS));
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
         Grace grace = new Grace(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
@@ -144,6 +139,7 @@ public final class Run {
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
         usesControls = controls.used();
+        massQuotes = controls.has(Feature.MASS_QUOTES);
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -157,31 +153,8 @@ public final class Run {
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }
 
-<<<<<<< HEAD
-    /** The same, with breakers and auctions. */
-    public static Result withAuctions(long seed, int machines, boolean withFix, @Nullable Trace trace) {
-        return with(Controls.draw(seed).withAuctions(), seed, machines, withFix, trace);
-    }
-
-    /** The same, with quotes and the makers' protection, and perhaps auctions too. */
-    public static Result withQuotes(long seed, int machines, boolean withFix, boolean auctions, @Nullable Trace trace) {
-        Controls controls = Controls.draw(seed).withQuotes();
-        return with(auctions ? controls.withAuctions() : controls, seed, machines, withFix, trace);
-    }
-
-    /** With quotes and auctions, in which the venue halts and breakers change. With FIX, its sessions quote, under limits by value too. */
-    public static Result withEverything(long seed, int machines, boolean withFix, @Nullable Trace trace) {
-        Controls controls = Controls.draw(seed).withHalts();
-        Run run = new Run(seed, machines, withFix ? controls : controls.withQuotes(), Plot.draw(seed, machines), trace);
-        run.massQuotes = withFix;
-        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
-    }
-
-    private static Result with(Controls controls, long seed, int machines, boolean withFix, @Nullable Trace trace) {
-=======
     public static Result with(Set<Feature> features, long seed, int machines, boolean withFix, @Nullable Trace trace) {
         Controls controls = Controls.draw(seed).with(features);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Run run = new Run(seed, machines, controls, Plot.draw(seed, machines), trace);
         return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
     }

@@ -77,10 +77,6 @@ record Scenario(
                 faults, tuning.with(Setting.FUNDS_SEGMENT_BYTES, segment).with(Setting.DISK_BUDGET_BYTES, 6 * segment));
     }
 
-    Scenario withQuickHealing() {
-        return with(faults, tuning.with(Setting.REPLACE_MEMBER_MS, 2000));
-    }
-
     /** Together, they strike about as often as the others do. */
     Scenario withMore(List<Fault> more) {
         List<Fault> all = new ArrayList<>(faults);

@@ -52,20 +52,14 @@ final class SimSite {
             Host host = world.host(name);
             WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
             mounts.put(name, mount);
-<<<<<<< HEAD
             WitnessMount archiveMount = new WitnessMount(archive, archive);
             archiveMounts.add(archiveMount);
             var launch = new Program.Launch(
                     spec, process.name(), host.disk(), archiveMount, blueprint.tradesPerEntry(), false);
-=======
-            var launch = new Program.Launch(
-                    spec, process.name(), host.disk(), archive, blueprint.tradesPerEntry(), false, new SpareMachines());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             machines.add(new Machine(
                     world,
                     new ProcessSpec(
                             name, process.role(), process.address(), process.partition(), process.clientAddress()),
-                    host,
                     launch,
                     () -> false,
                     () -> false));

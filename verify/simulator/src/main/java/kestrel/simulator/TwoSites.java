@@ -78,14 +78,10 @@ public final class TwoSites {
         if (trace != null) {
             world.traceTo(trace.lines());
         }
-<<<<<<< HEAD
         Scenario scenario = Stream.generate(() -> Scenario.draw(random, 0))
-                .filter(drawn -> drawn.partitions() == 1 && (!withTrader || drawn.pairs() > 1))
+                .filter(drawn -> !withTrader || drawn.pairs() > 1)
                 .findFirst()
                 .orElseThrow();
-=======
-        Scenario scenario = Scenario.draw(random, 0);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, random);
         // A cursor must outlast the storm, so that a client which fails has been failed by the promotion.
         Tuning tuning = blueprint.spec().tuning().with(Setting.RESUME_GRACE_MS, 10 * PATIENCE.toMillis());

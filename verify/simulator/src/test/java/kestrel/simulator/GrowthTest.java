@@ -18,11 +18,8 @@ import kestrel.client.Report;
 import kestrel.client.TransferBatch;
 import kestrel.log.Folder;
 import kestrel.pipeline.Store;
-<<<<<<< HEAD
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -149,9 +146,9 @@ class GrowthTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aMemberThatWasReplacedBeforeItsSplitBeganDoesNotBlockIt() {
         Market market = new Market(1);
+        market.cluster.addOrderMembers().forEach(member -> market.operate(new Enrol(member.enrolment())));
         List<Enrolment> members =
                 market.cluster.addMembers().stream().map(ProcessSpec::enrolment).toList();
         market.operate(new Enrol(members.getLast()));
@@ -186,8 +183,6 @@ class GrowthTest {
     }
 
     @Test
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     void aMemberThatStaysAwayCallsThePartitionOffWithNoRefusal() {
         Market market = new Market(1);
         market.addPartition(0).getLast().destroy();

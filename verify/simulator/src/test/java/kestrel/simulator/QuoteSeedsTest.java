@@ -3,12 +3,9 @@ package kestrel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-=======
 import java.util.Set;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -55,7 +52,7 @@ class QuoteSeedsTest {
         Queue<String> lines = new ConcurrentLinkedQueue<>();
         List<Result> results = LongStream.rangeClosed(1, RUNS / 2)
                 .parallel()
-                .mapToObj(seed -> Run.withEverything(seed, 0, withFix, new Run.Trace(lines::add, false)))
+                .mapToObj(seed -> Run.with(Feature.all(withFix), seed, 0, withFix, new Run.Trace(lines::add, false)))
                 .toList();
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());
         return lines;

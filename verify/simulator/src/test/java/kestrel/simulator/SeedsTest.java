@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.function.LongFunction;
-=======
-import java.util.stream.LongStream;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.platform.RarePath;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -39,22 +35,11 @@ class SeedsTest {
 
     @Test
     void aSplitIsCalledOffInAStormWhileANewMemberStaysAway() {
-<<<<<<< HEAD
         assertPassAndReach(RarePath.SPLIT_CALLED_OFF, Run::withAbsentNewMember);
-=======
-        List<Result> results = new ArrayList<>();
-        Batch batch = Batch.run(1_000_000, 24, Run::withAbsentNewMember, 4, false, results::add);
-
-        assertThat(batch.failures()).isEmpty();
-        assertThat(results)
-                .filteredOn(result -> result.rarePaths().containsKey(RarePath.SPLIT_CALLED_OFF))
-                .hasSizeGreaterThan(2);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     @Test
     void twinsWithTheSameDamageRegenerateTheHole() {
-<<<<<<< HEAD
         assertPassAndReach(RarePath.HOLE_REGENERATED, seed -> Run.ofDrill(seed, Drill.SAME_DAMAGE, null));
     }
 
@@ -63,20 +48,6 @@ class SeedsTest {
         assertThat(batch.failures()).isEmpty();
         assertThat(batch.missedPaths()).doesNotContain(path);
         assertThat(batch.count(Result.Ending.CHECKED)).isGreaterThan(STAGED_RUNS / 2);
-=======
-        long[] seeds = LongStream.range(1_000_000, 1_002_000)
-                .filter(seed -> Plot.draw(seed, 0).drill() == Drill.SAME_DAMAGE)
-                .toArray();
-        Batch batch = Batch.run(
-                0,
-                seeds.length,
-                run -> Run.forSeed(seeds[(int) run], 0, false, null),
-                Math.min(8, Runtime.getRuntime().availableProcessors()),
-                false,
-                _ -> {});
-        assertThat(batch.failures()).isEmpty();
-        assertThat(batch.missedPaths()).doesNotContain(RarePath.HOLE_REGENERATED);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /**

@@ -20,7 +20,7 @@ class StopSeedsTest {
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
                 .mapToObj(seed -> Run.with(
-                        seed % 2 == 0 ? Set.of(Feature.STOPS) : Set.of(Feature.values()), seed, 0, false, trace))
+                        seed % 2 == 0 ? Set.of(Feature.STOPS) : Feature.all(false), seed, 0, false, trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -13,13 +13,9 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Rejoining](rejoining.md) | Who may take a member back from maintenance, and who may stop? |
 | [A learner, and the standby's lease](learner-and-lease.md) | How can a second site follow, and take over safely? |
 | [The standby site](standby.md) | How does a standby become the venue, in under a second or without the first site? |
-<<<<<<< HEAD
 | [Replaced machines](replaced-machines.md) | What keeps a machine that was given up from counting again? |
-| [Healing](healing.md) | How does a spare take a destroyed funds machine's place? |
-=======
 | [Two sites, 60 ms apart](two-sites-measured.md) | What does a distant standby cost, and is its list of losses exact when the live site loses power? |
-| [Healing](healing.md) | How does a spare take a destroyed funds machine's place, and when can one member go on from the loss of two? |
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+| [Healing](healing.md) | How does a spare take a destroyed funds machine's place? |
 | [Snapshots](snapshots.md) | How is state saved without a stop? |
 | [Funds](funds.md), [the order book](order-book.md), [settlement and the audit](settlement-and-audit.md) | How is each service built? |
 | [Time](time.md) | Whose clock counts? |
@@ -74,13 +70,8 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 
 | Entry | Question |
 |---|---|
-<<<<<<< HEAD
 | [Figures of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
 | What the fixes for [0.5.0](cost-of-0.5.0.md) and [0.6.0](cost-of-0.6.0.md) cost | Did they slow the venue down? |
-=======
-| [Figures of 0.6.0](figures-0.6.0.md), [of 0.4.0](figures-0.4.0.md), [of 0.3.0](figures-0.3.0.md), [of 0.2.0 and before](figures-0.2.0.md) | Which targets were met, and in which runs? |
-| [What the fixes for 0.5.0 cost](cost-of-0.5.0.md) | Did they slow the venue down? |
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 | [The baseline](baseline.md), [its comparison](baseline-comparison.md), [the peers](peers.md) | What are the figures compared with? |
 | [Generating load](load.md) | How is a cluster timed without hiding its stalls? |
 | [Latency on one host](one-host-latency.md), [bursts](bursts.md), [cores](cores.md), [syncs](syncs.md) | Where does the latency go? |
@@ -110,8 +101,6 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Bugs mended for 0.5.0 and 0.6.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [Tests that fail by chance](chance-failures.md) | How were they found, and why is the build no shorter? |
 | [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
-| [Planted bugs, fresh seeds and looser checks, before 0.6.0](last-checks-0.6.0.md) | What was caught, which seeds still fail, and which excuses can be narrower? |
-| [The check of 0.6.0 against its promises](promise-check-0.6.0.md) | What was checked, what failed, and what was left out? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
 | [Unreleased work](unreleased-work.md) | What is kept only in the history, and which of its bugs does this tree have? |

@@ -60,7 +60,6 @@ A third model reviewer, which wrote neither, compared both with 0.5.0.
 `FixReversalsTest` now requires an ended order's true totals where it took "unknown", and the two cases that went tested a search of the ledger that no longer exists. Their 2,500 trades are still reversed.
 Two cases had become looser: they no longer looked at the price (44), and one not at the quantity (38). Both do again, and at the average price.
 
-<<<<<<< HEAD
 ## Nine changes that had no review on record
 
 A model that wrote none of them read their changes to fault tests and checkers.
@@ -124,32 +123,3 @@ Again each verdict is that of a model which did not write the change. Tests that
 The outside recorder's judge was wrong twice. It wants `QuoteStatus` 0 for a quote of which no level stands; a second model agreed that 6 is right.
 And it takes a limit by value to trip at an account's last fill of an uncross. With seed 9103 the first fill, of 306, passed a limit of 300, and the second the pair's protection, so the venue's order of the two pulls was right.
 One model mended that, and the rerun of a `key issue` that was killed. Another found the mended judge at least as strict.
-=======
-## `SeedsTest`, `RestoreTest`, `BackupTest` and `RollingUpgradeTest`
-
-A model reviewer that wrote none of these changes checked them.
-
-`SeedsTest`'s 250 seeds all passed, but none regenerated a hole. The path is alive: of the 55 seeds in 2,000 that damage both twins alike, 11 reach it, and 13 did at `a553feb1`. The test had passed by chance.
-The first replacement went on to further seeds, and the reviewer turned it down, since every path then had 500 seeds. Now the same 250 must reach every other path, and those 55 must pass and reach this one.
-A second reviewer accepted that, and noted two things: a fall from 11 such seeds to one would pass, and none of the 250 now reaches the path without that drill.
-
-After a lost fork, `RestoreTest` allows trades from after the split, if each is exactly the old venue's. That is looser, since their number is not tied to the cut. The [bug that it found](bugs/restore-makes-trades-of-its-own.md) would still fail it.
-`BackupTest` only stops more processes at its end, and `RollingUpgradeTest` was only split in two.
-
-## From `5cbe327c` to `a63d0692`
-
-A model tester that wrote none of these read the changes, and planted no bug against them.
-
-| Test | Change | Verdict |
-|---|---|---|
-| `SeedsTest` | The batch need not call off a split. Three of 24 staged runs must | As strict, though the path need no longer come by chance |
-| Timers in `FixQuotesTest`, `FixSessionTest`, `FixTradingTest`, `WebTradingTest`, `WithdrawnTrustTest` | 1 to 3 s became 4 to 6 s, and the waits grew in proportion | The same assertions, but looser timing: a stall of a few seconds in the venue now passes |
-| `OrderByOrderTest` | Its time limit is 300 s, not 60 | Looser only in time |
-| `chaos overload` | It waits for a first result before it gives the surge's rate | Weaker: a venue that answers nothing during the surge now reports a rate above zero |
-| `chaos long-run` | Sizes round up | Looser, with reason: less than 1 MiB counted as nothing |
-| `PlantedFaultTest` | A replay whose snapshot is gone starts again, up to three times | As strict: no verdict is retried |
-| `ReleasedFoldersTest` | It skips a quote's levels, and allows tag 198, in samples from 0.6.0 on | As strict for earlier samples |
-| `TestCluster`, `BackupTest`, `OrderRecordTest`, `TapeTest`, `FixAbsentPartitionTest` | Cleaning up, a new field, new cases | As strict |
-| The known issues' cases of a Logon numbered 1 and of a used id | Deleted | As strict: `FixAbsentPartitionTest` and `RelistTest` have their steps |
-| The case of a key's crowd | Deleted, since streams are now limited | Weaker: the issue stays open for the binary protocol, with no case |
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)

@@ -32,8 +32,7 @@ Now `restore` marks the venue in the funds log (`Venue.owesFence`), which every 
 | The asked leader has its partition's three members post it, and one success is enough | Chosen. Nothing is stored until it is done: the client repeats its call, which starts a new leader too |
 
 A command used to go on, with a warning, if a noted archive had vanished. A member cannot tell that from storage that its host does not mount, so it now fails, and `venue end-old-cluster` is the logged way out.
-Where `restore` found no archive to write to, the venue at first opened after a warning, since an override stops no old cluster. But that is a lost region, the likeliest to come back, and a script never reads the warning.
-It now stays halted until an operator vouches, which is logged. So does a restore of a restored venue that never opened, unless it reaches an archive of the first.
+Where `restore` itself found no archive to write to, it says so and the venue opens without an override. Asking for one would break the 0.5.0 runbook in its main case, and would stop no old cluster.
 
 ## How members learn of it
 

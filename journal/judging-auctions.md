@@ -44,7 +44,7 @@ beyond the breaker. A `fok` counts only what lies inside, so the venue's `not_fi
 `--workload auction` measures the other shards by the generated traffic itself, which is open loop and uses every gateway. A probe that sends one order at a
 time, as `chaos giant-sweep` has, would see one pair through one gateway.
 
-**The target, a wait of under 30 ms on other shards, is missed.** In [three runs](figures-0.6.0.md#an-uncross-and-a-panic) at `ac78996d`, with a million orders, their longest wait was 123, 96 and 62 ms, and the uncross took 7.7, 5.8 and 5.5 s.
+**The target, a wait of under 30 ms on other shards, is missed.** In three runs at `ac78996d`, with a million orders, their longest wait was 123, 96 and 62 ms, and the uncross took 7.7, 5.8 and 5.5 s.
 Other tenants took 153, 1 and 22 s of processor time. The run that they left alone missed too, so they do not explain it. The cause was not looked for.
 
 `--breaker` is off by default, so that figures compare with those of earlier releases. The default traffic stays within 1% of its middle price, so it pays for

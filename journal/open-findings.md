@@ -6,6 +6,8 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **In `chaos snapshot-stall` on 0.6.0, one matching process stopped for 24 ms**, and settlement for [longer than before](cost-of-0.6.0.md).
 - **One snapshot stopped matching for 26 ms** by the wall clock (`chaos snapshot-stall`, seed 455531454), where other runs gave 0.4 to 10 ms. A wait for a core would explain it.
   That was on 0.2.0, before a worker took over the copying of pages.
+- **FIX and WebSocket have not been seen to carry 300,000 a second within 10 ms.** At `9c07a5ee`, on a host whose cores were kept waiting, WebSocket carried the rate with a p99 of 64 ms,
+  and FIX answered 197,000 a second. The gateways' collections have been [cut down](fix.md#the-sessions-thread-and-its-heap) since.
 - **One pair had a gap of 19 s** in `bench --door all --chaos-checks --rate 300000` on 4-core machines (seed 520885309, `399b9154`). The generator had only 4 cores and was over 20 s
   behind its schedule, which is the likely cause.
 - **A funds leader on separate machines fell silent and was replaced** once in each of [two long runs](long-runs.md#an-hour-on-separate-machines), with no fault staged. Gaps of 50 ms or more also come there about once a minute.
@@ -15,8 +17,6 @@ Open bugs are in the README's [known issues](../README.md#known-issues), and not
 - **`bench --door all` once got no result for 60 s**, with 65,857 requests waiting, mostly after faults in network namespaces had ended. The host's load average was 220.
 - **A WebSocket's timer of 1 s fired on a live connection**, once, with no fault staged and a load average of 150. Funds stamped the connection's order at once, but its reports reached the client 2.9 s later,
   and another connection to that gateway waited 2 s. Pings go the same way, so the client had nothing to answer. Whether the gateway's thread was starved or held up by a bug is not known.
-
-**A standby 60 ms away stalls for 100 to 550 ms** several times a minute, so [its lag's p99](two-sites-measured.md) is twice the aim. It also counts as ready when its archive lacks the older ledger, which `audit` finds.
 
 ## Elections in the scenarios of one key, on a crowded host
 
@@ -33,7 +33,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 | `mass-expiry` | 772168526 | 1, 1 | 0 |
 | `abandoned-reads` | 133723151 | 2, 1 | 1, with a stall of 167 ms in the generator |
 
-<<<<<<< HEAD
 ## Suspected by reading, and not staged
 
 | Part | Suspicion |
@@ -53,14 +52,6 @@ No seed but the last fails every time, and no other promise was broken. Cold cod
 - An unpaced file of `protect`, quote and trip rows ended 286 of 300 levels as `short_lock`. That may be the manual's limit of 20 ms.
 - A standby that is made from a venue whose record of orders has a gap passed its own `audit`.
 - No tester has run several shards' backlogs at one process's memory limit, a search over a gap in a bucket, or a forced promotion under the recorder.
-=======
-## Testers' leads that nobody has followed
-
-- `down` failed twice just after the second `kestrel archive` of a move to a bucket, although the bucket was whole. With a hung bucket it takes 21 s to fail.
-- An archive file that was overwritten with garbage longer than the log stays long once it is mended, and `restore` then warns of a gap that is not there.
-- Two members of a new partition that lose all their snapshots at once say that they have lost their logs, and stay down, although the third is whole.
-- `send` saw a gap of 7.8 s, probably during a split, at a load average of over 90.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 ## Explained, and not fixed
 
@@ -86,22 +77,6 @@ A funds follower that catches up on more log than its budget can take it faster 
 
 ## Explained, and not bugs
 
-<<<<<<< HEAD
-=======
-**Transfers answer 504 while partition 0 is away, even for other partitions' accounts.** Staged on real processes: a deposit for partition 1 got 504 after 10 s, moved nothing, and acted once when it was sent again.
-Partition 0 holds every reference, which is how one names a single transfer in the whole venue. In the same run, a reference that account 2 had used was sent for account 3. It got 504 and later 409, where partition 1 alone
-would have paid it a second time. Spreading references by hash would make every partition's outage stop a share of all transfers, and old references are all in partition 0. With partition 1 away, the other's deposits went on.
-
-**A FIX Logon can displace its session's holder and then be refused**, by reading, if another client takes the key's last connection or slice [in the moment that it is free](bugs/fix-logon-loses-its-room-after-the-takeover.md).
-That needs a key at its limit, and costs what any lost connection does. A session writes nothing to its store until it is open, so the refused Logon resets nothing and uses no number.
-
-**Two leads were fixed with other bugs**, and were staged again for 0.6.0. A read beyond its key's rate [gets 429](bugs/resends-and-reads-meet-the-rate.md).
-An HTTP copy of a WebSocket's `cancel_after` [leaves the timer with its session](bugs/copy-of-a-timers-call-acts.md), and no order on its way outlived it.
-
-**The checker held up `chaos settlement-lag` for 7 minutes** at a load average of 80 to 120, with the sender far behind its schedule. Two of its account threads were busy all that time, and the cluster's notes show nothing.
-Each read is compared with all of its account's undecided effects, which is the likely cause.
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 **9,306 reconnects when a gateway with 5,000 of 10,000 connections died** (seed 103311259). Clients return to the gateway that they prefer, and that counts as a reconnect too.
 With 200 connections and `--outage 12`, `chaos lose-gateway` gave 101 (seed 783554641), and `kill-gateway`, where the gateway comes back, gave 202 (seed 298410847).
 
@@ -128,27 +103,3 @@ slowest of eight threads needed to be only a little behind the average.
 
 The same seed on an idle host had a result that took 33.9 s, so it does put clients that far behind. The simulator fails any run in which a
 cursor expires within the grace, with kills and old disks among its faults. The error now says how far behind the client was.
-<<<<<<< HEAD
-=======
-
-## A shard's room leaves out the public id
-
-Funds counts 144 bytes for a resting order with a level of its own, and it takes 152. The fix came too late for 0.6.0, and is `126db84a` on the branch `late/gateway-test-and-room`.
-
-## Two seeds of `sim --auctions --fix`
-
-Of 300 fresh ones at `0733a783`, these made no progress, and they still fail at `d36fabb4`. Neither showed a wrong answer. 
-
-**399651306626:** a session's requests stayed unanswered [behind a growing queue](bugs/session-starves-behind-a-long-queue.md). That has been fixed.
-
-**399651306665** [is fixed](bugs/emptied-member-refills-its-archive-slowly.md).
-
-## A quiet shard stands still while a partition is away
-
-Not fixed. With partition 0 away, a breaker's pause of 1 s had not ended after 10 s on a quiet pair. If the partition whose order began a long cascade goes away, the triggered stops wait for the shard's next request. Nothing is lost.
-
-Also not fixed: a partition confirms a timer's start before the order log has it, so the timer may not guard earlier orders while that partition is away. The simulator showed the early confirmation.
-
-Commit `c7756426` has a fix for each, with tests and the bugs' stories. It changes how a prompt is stored, so after 0.6.0 it needs a new rulebook.
-It was left out since the simulator's seeds had not all been run on it. They had caught a crash in its first version.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)

@@ -6,14 +6,6 @@ Found by `ChaosPressureTest`, once, in a full build: `funds_disk_mib_middle` was
 depends on how many requests share a batch: it took about 50 bytes a request in one run here, and about 20 in another, whose median ack was 62 ms.
 At 20 bytes, two thirds of the test's run leave 1 MiB. Three runs gave 1, 2 and 1. The 0 itself was not reproduced, and the failed run's output was not kept.
 
-<<<<<<< HEAD
 **Wrong guess.** That the failed run was a quick one. It is slow commits that make the log small. Nothing is trimmed so early.
 
 **Fix.** Sizes are rounded up, so that 0 means nothing. The test is unchanged.
-=======
-**Wrong guess.** That the failed run was a quick one, as the fix's commit says. It is slow commits that make the log small. Nothing is trimmed so early.
-
-**Fix.** Sizes are rounded up, so that 0 means nothing. The test is unchanged.
-
-**Of the same kind.** `chaos overload` counted results over a surge of 0.5 s, which one stall could cover. It now measures until there is a result.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)

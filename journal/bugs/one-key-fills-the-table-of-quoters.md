@@ -5,10 +5,6 @@
 **Cause.** Funds keeps a row for every account and pair that has ever quoted, and refused a new one only when the table was full. A key with many accounts could fill it, and every other firm's first quote on a pair would then be `at_capacity`.
 
 **Fix.** Rows beyond the first half are charged to their key, by the rule for open orders (`OrderShares`). The charge is logged, since the rows stay and a count in the leader alone would give a fresh share after each election.
-<<<<<<< HEAD
 A model tester later showed the same in the table of value limits, which now has shares too. A limit can be turned off, so each charged row names its key, and gives the share back.
-=======
-The table of value limits had the same fault, which a model tester showed later. It has the same fix, except that a limit can be turned off, so each charged row names its key and gives the share back.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 **Test.** `QuoterShareTest`.

@@ -1,10 +1,6 @@
 # A repair overwrote sound entries with misplaced ones
 
-<<<<<<< HEAD
 **Found by** a model, by reading, and then staged in a unit test.
-=======
-**Found by** reading, after [the simulator's observer](simulator-reads-a-misplaced-segment.md) had made the same mistake, and then staged.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 **How it showed.** One twin had lost the header of its first segment. The other had entries of a later position at that place, in the middle of a segment. The first twin wrote those over its own sound entries.
 

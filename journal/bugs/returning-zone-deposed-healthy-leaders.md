@@ -1,10 +1,6 @@
 # A zone that came back made healthy leaders hand over
 
-<<<<<<< HEAD
 Found by a run on separate machines.
-=======
-**Found by** a run [on separate machines](../three-zones.md).
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 **How it showed.** Within 0.4 s of the end of a cut, three of five leaders were called sick and handed over, and clients had a gap of 1 to 2 s.
 

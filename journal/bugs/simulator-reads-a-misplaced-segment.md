@@ -1,6 +1,5 @@
 # The simulator took a misplaced segment's bytes for a member's log
 
-<<<<<<< HEAD
 Found by `SeedsTest`, on the order log's branch.
 
 **How it showed.** Seed 1000162 reported that two copies of a log differed.
@@ -10,13 +9,3 @@ Found by `SeedsTest`, on the order log's branch.
 **Fix.** The observer counts bytes as damage if they neither follow on from what it last read of that copy, nor lie in a file with that segment's header. A copy that really forks has its own headers, and is still caught.
 
 **Test.** None here: the seed tells that story only on that branch.
-=======
-**Found by** `SeedsTest`, at seed 1000162: "the funds-order log differs".
-
-**Cause.** The fault was in the test. A disk fault had just put an older segment's bytes in a member's newest file. The simulator's observer read on from the middle of that file, without checking the chain before its place, as `Segments.read` asks of its callers.
-The order log's entries are much alike in size, so an old one happened to start there. The member itself had noticed: it said that its log did not read back.
-
-**Fix.** The observer counts bytes as damage if they neither follow on from what it last read of that copy, nor lie in a file with that segment's header. A copy that really forks has its own headers, and is still caught.
-
-**Test.** The same seed, unchanged.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)

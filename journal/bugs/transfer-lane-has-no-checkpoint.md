@@ -9,8 +9,5 @@
 **Fix.** It has checkpoints too. Its state is empty, so they cost next to nothing.
 
 **Test.** `LostShardTest.everyLaneIsRebuiltWithNoBackupThoughTheArchiveLacksTheLogsStart`.
-<<<<<<< HEAD
 
 **Later.** A model found by reading that a restore left those checkpoints behind. It now inherits them (`EarlierRecordTest.theTransferLanesCheckpointsAreInherited`).
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)

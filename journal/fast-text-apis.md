@@ -47,6 +47,8 @@ I had guessed that the general path was the cost. It was a third. The rest is th
 
 ## Second attempt
 
+The runs from here on are of commit `6e830f02`. Its receipts and `Baseline` [were left out of the product](unreleased-work.md).
+
 Single runs on an idle 32-core host showed that the disk is not what limits FIX. With the cluster's files in memory it still answered only 268,000 a second, and a follower's machine was 76% busy, against 48% for WebSocket.
 I had blamed the disk, which took 440 MB a second.
 

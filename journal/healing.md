@@ -26,9 +26,11 @@ On the spare's own machine nothing moves. The member is started only if its log 
 
 With the default settings, 5,000 accounts and 2,000 requests a second on one host, a member that was killed and wiped counted again after 68 s, with no refusal. Of that, 63 s is waiting.
 
-In the simulator, machines restart while the spare takes over, and the old machine comes back. 120 seeds passed.
+The simulator's spares offer no machine, so healing is tested only on real processes, by `HealingTest`. Commit `6e830f02` has a drill for it, of which 120 seeds passed.
 
 ## Two members are lost
+
+This is in commit `6e830f02`, and [was left out of the product](unreleased-work.md).
 
 This needed a restore, which cancels every order and revokes every key, even if the third member had lost nothing. My first guess was that a leader which never restarted knows that it has everything.
 It does not: the other two may have elected one of themselves, and committed, before they were lost. From inside the group that looks the same.

@@ -12,7 +12,7 @@ The aim was that each event should carry all that a report needs.
 | `TargetNames` | The `OrigClOrdID` that a reject must repeat. The logs had only its hash | Gone. The cancel carries the text as a tagged field, unless it is just the target's number |
 | `NamelessRejects` | Holding a reject until a resend brought a name that was lost with its gateway | Gone, and so is the exception that a `too_late` could come out of order, and `bench`'s code for that. `EarlierRejects` sends what 0.5.0 still owed |
 | `EndedOrders` | The whole state of 2,048 ended orders, and the status of 131,072 | Only the status. A duplicate's reject asks funds for the state |
-| `PassingNames` | Cancels that name a replace which is pending, or was turned down | Part of `Aliases` |
+| `PassingNames` | Cancels that name a replace which is pending, or was turned down | Stays |
 | `SentOrders` | Whose a missed fill is, after a gap | Stays |
 
 ## Why three stay
@@ -27,6 +27,8 @@ I expected all five to go. These were judged by reading, and not built.
   against a record that now lives for a millisecond.
 
 ## A second look
+
+This is in commit `6e830f02`, and [was left out of the product](unreleased-work.md).
 
 A replace's name lived in three maps while it was pending or retired, and among the orders' rows while its order went by it. `Aliases` is now one flat table, in which a name only changes its stage.
 A replace writes three such records in place of five. That was not timed by itself, and it saved no lines.

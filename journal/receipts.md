@@ -36,6 +36,8 @@ it answered only about 120,000 a second, and refused the rest as `overloaded`. S
 
 ## Written once
 
+This is in commit `6e830f02`, and [was left out of the product](unreleased-work.md).
+
 In 0.5.0 a receipt was put in a table, found again, finished, queued, packed into the file and removed. An order had a note in a second table besides.
 Now an open order is its own receipt, and its note is found by its slot. Any other request is written to the file as it is accepted, and two bytes change when it finishes.
 The marks of missed orders have a small index of their own, so an order makes one search in the large one and not two.

@@ -1,5 +1,7 @@
 # Shared memory between a host's processes, and loops that stay awake
 
+The loops are in the product. The links are in commit `6e830f02`, and [were left out](unreleased-work.md).
+
 ## The problem
 
 At 300,000 a second the median and the p99 should be 0.7 of Aeron's, and were level with them. [The trace](hops-and-the-disk.md) put 320 of the median's 740 µs in hops, and left a prototype of shared memory whose gain was unproved.

@@ -31,7 +31,7 @@ The other key's median in ms, which was 8 to 23 before the crowd came, and 42 in
 Each ping's answer also takes a connection's waiting frames along, whatever the clock says. The last row was not kept: it does not cure the bug, and a crowd would leave a gateway that lacks one shard sixteen times as slowly.
 Not tried: one connection to the gateway for all of a door's sockets on an account, which would remove the pings, the logons and the copies together.
 
-**A limit, in the end.** A WebSocket's client runs inside the gateway's process, so pacing the copies leaves all its other work there. A key may now follow one account on 256 streams of a gateway, as many as it may have FIX sessions.
+**A limit, which [was left out](../unreleased-work.md) since it breaks documented use.** A WebSocket's client runs inside the gateway's process, so pacing the copies leaves all its other work there. A key may now follow one account on 256 streams of a gateway, as many as it may have FIX sessions.
 One more gets 503 before the upgrade (`FollowerShares`). Streams on different accounts are not limited by it. The case, changed only to accept that refusal, then gave these medians in ms in the same staging:
 
 | Before the crowd | 22 | 16 | 18 | 29 | 24 |
@@ -47,4 +47,4 @@ That work showed the bug only with a gateway held to three cores beside 15 busy 
 
 **Cost.** A key with more than 16 connections on one account gets the further copies later: by up to 1 ms for every eight such connections. Through a door it may have 2 million of them a second, or 330,000 on a small machine, where it had 8 million.
 
-**Tests.** `StreamCrowdTest`, `FollowerSharesTest`, `DoorTest.aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce`, `aDoorsCopiesCostTheirKeyMore`, and `SubscriptionIndexTest.lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns`.
+**Tests.** `DoorTest.aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce`, `aDoorsCopiesCostTheirKeyMore`, and `SubscriptionIndexTest.lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns`.

@@ -103,6 +103,6 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
-| [Unreleased work](unreleased-work.md) | What is kept only in the history, and which of its bugs does this tree have? |
+| [Unreleased work](unreleased-work.md) | How did stops, fee classes and the order log join 0.6.0, and what stayed in the history? |
 | [Assumptions](assumptions.md) | What does the code rely on in others? |
 | [Open findings](open-findings.md) | What is not explained yet? |

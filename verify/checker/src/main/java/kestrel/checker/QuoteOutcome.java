@@ -16,5 +16,7 @@ public enum QuoteOutcome {
     PAIR_ENDED,
     INSUFFICIENT_FUNDS,
     /** The key's rate, or its cap on orders. */
-    KEY_LIMIT
+    KEY_LIMIT,
+    /** Either {@link #STALE} or {@link #LATE}. They look the same for a quote that has a deadline and needed no more money. */
+    STALE_OR_LATE
 }

@@ -117,15 +117,17 @@ final class QuoteRules {
             return QuoteOutcome.TOO_LATE;
         }
         boolean wellFormed = quote.isWellFormed(pair);
+        boolean expired =
+                quote.validUntil() != 0 && (request.resultMicros == 0 || request.resultMicros > quote.validUntil());
         boolean plausible = switch (request.quoteOutcome) {
             case APPLIED, PROTECTION_TRIPPED, PAIR_ENDED -> false;
             // The account may not exist.
             case TOO_LATE -> quote.isPull() && highestNumber == 0;
             case BAD_TERMS -> !wellFormed;
             case SIZE -> quote.hasForbiddenSize(pair);
-            case STALE ->
-                quote.validUntil() != 0 && (request.resultMicros == 0 || request.resultMicros > quote.validUntil());
+            case STALE -> expired;
             case LATE -> !quote.isPull();
+            case STALE_OR_LATE -> expired || !quote.isPull();
             case INSUFFICIENT_FUNDS -> wellFormed && !quote.isPull();
             case KEY_LIMIT -> !quote.isPull();
         };
@@ -170,7 +172,12 @@ final class QuoteRules {
                     request,
                     "locked " + added + " to " + side + " where the rules give " + least + " to " + most);
         }
-        if (outcome != QuoteOutcome.TOO_LATE) {
+        if (outcome == QuoteOutcome.STALE_OR_LATE) {
+            // If it was late, funds counts its ladder, which needed no more than the last.
+            Quote quote = Objects.requireNonNull(request.quote);
+            lastNeed[side.ordinal()] =
+                    quote.isWellFormed(pair) ? Math.min(quote.need(pair, side), lastNeed[side.ordinal()]) : 0;
+        } else if (outcome != QuoteOutcome.TOO_LATE) {
             lastNeed[side.ordinal()] = need;
         }
     }

@@ -473,9 +473,14 @@ final class Rules {
                 && endsByExpiry(entry, stop.id, origin.expiresAt, Outcome.EXPIRED);
         // Only an uncross can trigger a stop in a pair that takes no other orders than post-only ones.
         boolean shutOut = followsUncross && entry.staleAtOnce && stop.action != Action.POST_ONLY;
-        int order = expires || shutOut
-                ? end(entry, stop.id, stop.lock(pair), expires ? Outcome.EXPIRED : Outcome.STALE)
-                : execute(entry, stop.id, stop.action, stop.quantity, stop.lock(pair));
+        int order;
+        if (expires) {
+            order = endAtExpiry(entry, stop.id, stop.action, stop.lock(pair), Outcome.EXPIRED);
+        } else if (shutOut) {
+            order = end(entry, stop.id, stop.lock(pair), Outcome.STALE);
+        } else {
+            order = execute(entry, stop.id, stop.action, stop.quantity, stop.lock(pair));
+        }
         if (order == Table.NONE) {
             effect.closedId = stop.id;
         } else if (stop.touched) {

@@ -186,6 +186,39 @@ class AuctionPromisesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"89, true", "90, false"})
+    void soMayAStopThatExpiredAsItEntered(long bid, boolean outside) {
+        String history = """
+                funded 1 0 100000
+                funded 2 1 10000
+                funded 3 1 10000
+                time 10
+                limit 1 1 0 BUY GTC BID 1
+                accepted 1 1 0 0 BID0
+                resting 1 1 0 1 BUY BID 1
+                limit 1 2 0 BUY GTC 100 1
+                accepted 1 2 0 0 1000
+                resting 1 2 0 2 BUY 100 1
+                options plain CANCEL_TAKER 25 0
+                stop 100 limit 2 1 0 SELL GTC 80 1
+                accepted 2 1 0 0 100
+                stop 100 resting 2 1 0 3 SELL 80 1
+                time 20
+                limit 3 1 0 SELL GTC 100 1
+                accepted 3 1 0 0 100
+                fill 3 1 0 4 SELL 100 1 1 TAKER 3
+                done 3 1 0 4 FILLED
+                fill 1 2 0 4 BUY 100 1 1 MAKER 1
+                done 1 2 0 4 FILLED
+                time 30
+                triggered 2 1 0 5
+                done 2 1 0 5 EXPIRED
+                """.replace("BID", Long.toString(bid));
+        assertThat(check(history).examples()).isEmpty();
+        assertThat(check(history + "phase 0 6 BREAKER 0 0 520").passed()).isEqualTo(outside);
+    }
+
+    @ParameterizedTest
     @CsvSource({"519, 520, true", "519, 521, false", "520, 520, false"})
     void aPauseGoesOnAfterAHaltOnlyUntilItsOwnEnd(long opened, long end, boolean right) {
         String history = """

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import kestrel.checker.PromisesTest.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A maker's quotes and three trips of its protection, worked out by hand, and ways in which a venue could get them wrong. */
@@ -246,6 +247,30 @@ class QuotePromisesTest {
         assertThat(broken(listed + level + level)).contains(FINAL_ORDERS);
         assertThat(broken(listed + level.replace("106", "105"))).contains(FINAL_ORDERS);
         assertThat(broken(listed + level.replace("standing", "order"))).contains(FINAL_ORDERS);
+    }
+
+    /** Funds counts a late quote's ladder as standing until it hears otherwise, but not that of one which it found stale itself. */
+    @ParameterizedTest
+    @CsvSource({"STALE_OR_LATE, 0, true", "STALE, 0, false", "STALE_OR_LATE, 990, true", "STALE_OR_LATE, 1000, false"})
+    void theNextQuoteMayCountOnTheLockOfOneThatMayHaveBeenLate(String outcome, long locked, boolean right) {
+        String history = """
+                funded 1 0 10000
+                time 10
+                quote 1 1 0 BUY 99 1
+                accepted 1 1 0 0 990
+                BUY 99 resting 1 1 0 1 BUY 99 1
+                quoted 1 1 0 1 APPLIED 990 0
+                options plain CANCEL_TAKER 0 20
+                quote 1 2 0 BUY 99 1
+                quote 1 3 0 BUY 99 1
+                time 30
+                accepted 1 2 0 0 0
+                BUY 99 done 1 1 0 2 CANCELLED
+                quoted 1 2 0 2 %s 0 0
+                accepted 1 3 0 0 %d
+                quoted 1 3 0 3 LATE %d 0
+                """.formatted(outcome, locked, locked);
+        assertThat(broken(history)).isEqualTo(right ? List.of() : List.of(LOCKS));
     }
 
     private static List<Promise> broken(String history) {

@@ -16,8 +16,8 @@ import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
-import kestrel.protocol.Breaker;
 import kestrel.protocol.AccountTerms;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.FeeClass;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
@@ -212,7 +212,8 @@ final class Clerk {
             require(operations.getFirst(), venue -> {
                 if (operations.getFirst() instanceof SetHalted) {
                     // To the checker, that sets the state of each pair.
-                    pairs.stream().map(pair -> venue.listing().pairs().get(pair.id()))
+                    pairs.stream()
+                            .map(pair -> venue.listing().pairs().get(pair.id()))
                             .forEach(pair -> evidence.operating(new SetPairState(pair.id(), pair.state())));
                 }
                 later(() -> inTurn(operations.subList(1, operations.size()), then));

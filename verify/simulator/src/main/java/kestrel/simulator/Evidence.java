@@ -141,10 +141,12 @@ final class Evidence {
         }
     }
 
+    /** The order log measures lateness between stamps, which follow the true time only while no clock is tampered with. */
     private boolean mayBeStale(Report report) {
         long sentNanos = firstSentNanos.getOrDefault(List.of(report.account, report.clientOrderId), world.nanos());
         return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
-                && (world.nanos() - sentNanos >= Witness.LATE_NANOS
+                && (!trueClocks
+                        || world.nanos() - sentNanos >= Witness.LATE_NANOS
                         || sentNanos < restrictedUntilNanos.getOrDefault(report.pair, 0L));
     }
 

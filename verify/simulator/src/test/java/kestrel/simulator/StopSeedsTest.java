@@ -19,8 +19,8 @@ class StopSeedsTest {
         Run.Trace trace = new Run.Trace(line -> entered.addAndGet(line.contains("< triggered") ? 1 : 0), true);
         List<Result> results = LongStream.rangeClosed(1, RUNS)
                 .parallel()
-                .mapToObj(seed -> Run.with(
-                        seed % 2 == 0 ? Set.of(Feature.STOPS) : Feature.all(false), seed, 0, false, trace))
+                .mapToObj(seed ->
+                        Run.with(seed % 2 == 0 ? Set.of(Feature.STOPS) : Feature.all(false), seed, 0, false, trace))
                 .toList();
 
         assertThat(results).allSatisfy(result -> assertThat(result.failure()).isEmpty());

@@ -270,10 +270,17 @@ public final class Witness {
                     report.clientOrderId,
                     pair,
                     report.pairSeq,
-                    late ? QuoteOutcome.LATE : Terms.ofQuote(outcome),
+                    quoteOutcome(report, outcome, late),
                     Quotes.locked(request, Side.BUY),
                     Quotes.locked(request, Side.SELL));
         }
+    }
+
+    private QuoteOutcome quoteOutcome(Report report, Outcome outcome, boolean late) {
+        if (late) {
+            return QuoteOutcome.LATE;
+        }
+        return outcome == Outcome.STALE && isLate.test(report) ? QuoteOutcome.STALE_OR_LATE : Terms.ofQuote(outcome);
     }
 
     /** Of a stale request. A quote that funds finds so has a deadline, and locks nothing. */

@@ -27,12 +27,6 @@
 #ifndef LEARNERS
 #define LEARNERS 0 /* or 1 */
 #endif
-#ifndef DOUBLE_LOSSES
-#define DOUBLE_LOSSES 0 /* or 1: two members lose their disks at once */
-#endif
-#ifndef WITNESS_RESTARTS
-#define WITNESS_RESTARTS 0 /* of the other processes, before that loss */
-#endif
 #ifndef FIRST_PHASE
 #define FIRST_PHASE ALL /* of member 2 */
 #endif
@@ -109,7 +103,6 @@ byte committedIn;
 /* The learner's log. No member knows of it. */
 byte learned;
 
-<<<<<<< HEAD
 /* A replaced machine: its name, the log and term that it keeps, and who has forgotten that it was replaced. */
 byte ghost = NOBODY;
 byte ghostLog;
@@ -123,20 +116,6 @@ bool isSuccessor[3];
 /* Who is out, and has recovered on one answer. */
 bool onOneWord[3];
 
-=======
-/* HighWater, of all other processes as one: what they have been told, their marks, and the members that have vouched. */
-byte told;
-byte markTerm;
-byte markLength;
-byte vouched = 7;
-byte witnessRestarts;
-
-/* Members that have lost their logs together, until each has recovered. */
-bool refilling[3];
-#define twoAreLost (refilling[0] + refilling[1] + refilling[2] == 2)
-
-byte doubleLosses;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 byte restarts;
 byte badDisks;
 byte changes;
@@ -232,7 +211,7 @@ inline settle() {
     /* A learner never has to drop an entry. */
     assert(isPrefix(learned, committed) || isPrefix(committed, learned));
     /* No committed entry is lost. */
-    assert(twoAreLost || isPrefix(committed, disk[0]) || isPrefix(committed, disk[1]) || isPrefix(committed, disk[2]))
+    assert(isPrefix(committed, disk[0]) || isPrefix(committed, disk[1]) || isPrefix(committed, disk[2]))
 }
 
 inline stepDown(m) {
@@ -401,7 +380,7 @@ inline restart(m) {
 
 /* The disk holds any log that the member could ever have had, or none, and its term file is gone. */
 #define canSpoil(m, e) (restarts < RESTARTS && badDisks < BAD_DISKS && (bad == NOBODY || bad == m) \
-    && e <= entries && entryTerm[e] <= term[m] && doubleLosses == 0)
+    && e <= entries && entryTerm[e] <= term[m])
 
 inline spoil(m, oldLog) {
     badDisks = spend(badDisks, BAD_DISKS);
@@ -525,87 +504,6 @@ inline adopt(m, p) {
 
 #define canPull(m, p) (role[m] == CATCHING_UP && !learnsOfMove(m, p) && isAfter(logOf(m, p), log[m]) && tailTerm(logOf(m, p)) <= term[m])
 
-#define canTell (DOUBLE_LOSSES > 0 && (doubleLosses == 0 || twoAreLost) && told != committed)
-#define canGreet(m) (doubleLosses < DOUBLE_LOSSES && recovered(m) && (vouched & 1 << m) == 0)
-
-inline raiseMarks(t, l) {
-    markTerm = (t > markTerm -> t : markTerm);
-    markLength = (length[l] > markLength -> length[l] : markLength)
-}
-
-inline tell() {
-    printf("step: another process is told of an entry\n");
-    told = told | lowestBit(committed & ~told);
-    raiseMarks(committedIn, told)
-}
-
-inline restartWitness() {
-    printf("step: that process restarts\n");
-    witnessRestarts++;
-    markTerm = 0;
-    markLength = 0;
-    vouched = 0
-}
-
-inline greet(m) {
-    printf("step: %d gives that process its log's end\n", m);
-    vouched = vouched | 1 << m;
-    x = tailTerm(log[m]);
-    raiseMarks(x, log[m])
-}
-
-inline loseDisk(m) {
-    refilling[m] = true;
-    disk[m] = 0;
-    term[m] = 0;
-    y = restarts;
-    restart(m);
-    restarts = y
-}
-
-inline loseBoth(a, b) {
-    doubleLosses++;
-    loseDisk(a);
-    loseDisk(b)
-}
-
-/* Recovery.lostLogs */
-#define bestMembership(m, p) tailMembership((isAfter(heardLog[m], log[p]) -> heardLog[m] : (isAfter(log[p], log[m]) -> log[p] : log[m])))
-#define needsRollCall(m, p) (twoAreLost && !vouches(m, p) \
-    && !(phaseOf(bestMembership(m, p)) == OUT && refilling[memberOf(bestMembership(m, p))]))
-
-/* RollCall, by member m, of survivor s. */
-#ifdef ROLL_CALL_BEFORE_FENCE
-#define hasAsked(o, s) true
-#else
-#define hasAsked(o, s) (heardFrom[o] == s || role[o] == CATCHING_UP)
-#endif
-#ifdef MARKS_WITHOUT_TERMS
-#define reachesMarks(l) (length[l] >= markLength)
-#else
-#define reachesMarks(l) (length[l] >= markLength && tailTerm(l) >= markTerm)
-#endif
-#ifndef VOUCHERS
-#define VOUCHERS 2
-#endif
-#define passesRollCall(m, s) (twoAreLost && !refilling[s] && log[s] != 0 && hasAsked(third(m, s), s) \
-    && reachesMarks(log[s]) && length[vouched] >= VOUCHERS)
-
-/* What only the lost members knew has then never happened. */
-inline goOnFrom(m, s) {
-    printf("step: %d finds that %d has everything\n", m, s);
-    assert(isPrefix(told, log[s]));
-    committed = committed & log[s];
-    committedIn = (committedIn > tailTerm(log[s]) -> tailTerm(log[s]) : committedIn);
-    forgetAnswer(m);
-    adopt(m, s);
-    for (j : term[m] + 1 .. TERMS) {
-        leaderOf[j] = NOBODY;
-        sentLog[j] = 0;
-        for (i : 0 .. 2) { connected[feed(j, i)] = false; sentDurable[feed(j, i)] = 0 }
-    }
-}
-
 /* Recovery.isDone. Only then may another disk go bad. */
 #define isDone(m) (role[m] == CATCHING_UP && heardFrom[m] == NOBODY && !isAfter(target[m], log[m]) && durableEnough(m))
 #define durableEnough(m) (isPrefix(log[m], disk[m]) || length[disk[m] & log[m]] >= length[target[m]])
@@ -615,19 +513,7 @@ inline finishRecovery(m) {
     isSuccessor[m] = false;
     role[m] = FOLLOWING;
     target[m] = 0;
-<<<<<<< HEAD
     bad = (bad == m && !forgot[m] -> NOBODY : bad)
-=======
-#ifdef FIND_SURVIVOR
-    assert(!twoAreLost || told < 3);
-#endif
-    if
-    :: twoAreLost -> told = 1; markTerm = 0; markLength = 0; vouched = 7; witnessRestarts = 0
-    :: else
-    fi;
-    refilling[m] = false;
-    bad = (bad == m -> NOBODY : bad)
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; skip }
@@ -641,13 +527,8 @@ inline finishRecovery(m) {
     WITH_PHASE(m, p, ALL) WITH_PHASE(m, p, LEAVING) WITH_PHASE(m, p, OUT) WITH_PHASE(m, p, JOINING) WITH_PHASE(m, p, MAINTENANCE) \
     STEP(canHandOver(m), handOver(m, p)) \
     STEP(!recovered(m), hearFirst(m, p)) \
-<<<<<<< HEAD
     STEP(!recovered(m) && ((heardOther(m, p) && !awaitsLease(m)) || otherIsOut(m, p)), adopt(m, p)) \
     STEP(!recovered(m) && vouches(m, p), onOneWord[m] = forgot[m]; adopt(m, p)) \
-=======
-    STEP(!recovered(m) && (heardOther(m, p) || otherIsOut(m, p) || vouches(m, p)) && !needsRollCall(m, p), adopt(m, p)) \
-    STEP(passesRollCall(m, p), goOnFrom(m, p)) \
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     STEP(canPull(m, p), pull(m, p))
 #define WITH_TERM(m, t) STEP(canFollow(m, t), follow(m, t))
 #define WITH_OLD_LOG(m, e) STEP(canSpoil(m, e), spoil(m, entryLog[e]))
@@ -662,7 +543,6 @@ active [3] proctype member() {
         entryLog[0] = 1;
         entryMembership[0] = membership(FIRST_PHASE, 2);
         committed = 1;
-        told = 1;
         for (i : 0 .. TERMS) { leaderOf[i] = NOBODY }
         for (i : 0 .. 2) { log[i] = 1; disk[i] = 1; vote[i] = NOBODY; heardFrom[i] = NOBODY }
         elect(0, 1, 1);
@@ -681,10 +561,6 @@ active [3] proctype member() {
         STEP(!isPrefix(log[_pid], disk[_pid]), sync(_pid))
         STEP(!isPrefix(disk[_pid], log[_pid]), eraseCut(_pid))
         STEP(canLearn(_pid), learn(_pid))
-        STEP(_pid == 0 && canTell, tell())
-        STEP(_pid == 0 && doubleLosses < DOUBLE_LOSSES && witnessRestarts < WITNESS_RESTARTS, restartWitness())
-        STEP(canGreet(_pid), greet(_pid))
-        STEP(doubleLosses < DOUBLE_LOSSES, loseBoth(next, previous))
         STEP(isDone(_pid), finishRecovery(_pid))
         STEP(restarts < RESTARTS, restart(_pid))
         STEP(canSpoil(_pid, 0), spoil(_pid, 0))

@@ -77,7 +77,6 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final ManualIoEventLoop netty;
     private final SocketNetwork network;
-    private final MemoryPipes pipes = new MemoryPipes(this);
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<Worker> urgentWorkers = new ArrayList<>();
     private final List<PartnerThread> partners = new ArrayList<>();
@@ -301,7 +300,6 @@ public final class EventLoop implements Platform, AutoCloseable {
         processEnds.close();
         partners.forEach(PartnerThread::close);
         workers.forEach(ThreadWorker::close);
-        pipes.close();
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!netty.isTerminated()) {
             netty.runNow();
@@ -342,10 +340,6 @@ public final class EventLoop implements Platform, AutoCloseable {
 
     List<Worker> urgentWorkers() {
         return urgentWorkers;
-    }
-
-    MemoryPipes pipes() {
-        return pipes;
     }
 
     SocketNetwork sockets() {
@@ -397,7 +391,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         long nowNanos = nanos();
         for (int i = 0; i < MAX_REPEATED_POLLS && nowNanos - beforeNanos > SUSPICIOUS_POLL_NANOS; i++) {
             beforeNanos = nowNanos;
-            readNow(nowNanos);
+            netty.runNow();
             nowNanos = nanos();
         }
         return nowNanos;
@@ -408,39 +402,27 @@ public final class EventLoop implements Platform, AutoCloseable {
         long sinceNanos = nanos();
         long spentNanos = 0;
         boolean idle = true;
-        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = !readNow(sinceNanos + spentNanos))) {
+        while (spentNanos < Math.min(waitNanos, LINGER_NANOS) && (idle = netty.runNow() == 0)) {
             spentNanos = nanos() - sinceNanos;
         }
         lingeredNanos.lazySet(lingeredNanos.getPlain() + spentNanos);
         if (idle && spentNanos < waitNanos) {
-            block(waitNanos - spentNanos);
+            netty.run(waitNanos - spentNanos);
         }
     }
 
     private void waitForEvents(long waitNanos) {
         if (waitNanos == 0 || options.spin()) {
-            readNow(nanos());
+            netty.runNow();
         } else if (ownsCore) {
             linger(waitNanos);
         } else if (options.transport() == Transport.EPOLL) {
-            block(waitNanos);
+            netty.run(waitNanos);
         } else if (waitNanos >= 2 * SELECTOR_PRECISION_NANOS) {
-            block(waitNanos - SELECTOR_PRECISION_NANOS);
-        } else if (!readNow(nanos())) {
+            netty.run(waitNanos - SELECTOR_PRECISION_NANOS);
+        } else if (netty.runNow() == 0) {
             LockSupport.parkNanos(Math.min(waitNanos, SHORT_PARK_NANOS));
-            readNow(nanos());
+            netty.runNow();
         }
-    }
-
-    /** Returns whether anything had come. */
-    private boolean readNow(long nowNanos) {
-        int events = netty.runNow();
-        return pipes.read(nowNanos) || events > 0;
-    }
-
-    private void block(long waitNanos) {
-        var _ = pipes.tryToWait() ? netty.run(waitNanos) : netty.runNow();
-        pipes.stopWaiting();
-        pipes.read(nanos());
     }
 }

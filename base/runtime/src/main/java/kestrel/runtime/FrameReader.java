@@ -5,8 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.function.ObjIntConsumer;
 import kestrel.platform.Connection;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Cuts one connection's bytes into frames. */
 final class FrameReader {
     static final int READ_BYTES = 64 * 1024;
-
-    /** In a length, it marks a frame that is for the {@link MemoryPipe} and not for the listener. */
-    static final int CONTROL = Integer.MIN_VALUE;
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -58,7 +53,6 @@ final class FrameReader {
     private final Space space;
     private int maxFrameBytes = Connection.FIRST_FRAME_LIMIT;
     private MemoryBudget.@Nullable Meter meter;
-    private @Nullable ObjIntConsumer<byte[]> controls;
     private boolean stopped;
 
     // The frame that the last read ended in the middle of.
@@ -66,7 +60,6 @@ final class FrameReader {
     private int length;
     private byte @Nullable [] body;
     private int bodyBytes;
-    private boolean isControl;
 
     FrameReader(Space space) {
         this.space = space;
@@ -80,16 +73,12 @@ final class FrameReader {
         meter = newMeter;
     }
 
-    void onControl(ObjIntConsumer<byte[]> handler) {
-        controls = handler;
-    }
-
     void stop() {
         stopped = true;
         body = null;
     }
 
-    /** Returns false if a frame is over the limit. It leaves unread what follows a control frame. */
+    /** Returns false if a frame is over the limit. */
     boolean read(ByteBuf received, Connection.Listener listener) {
         while (received.isReadable() && !stopped) {
             if (headerBytes == 0) {
@@ -97,10 +86,6 @@ final class FrameReader {
             }
             if (!stopped && !continueSplitFrame(received, listener)) {
                 return false;
-            }
-            if (isControl && headerBytes == 0) {
-                isControl = false;
-                break;
             }
         }
         return true;
@@ -132,10 +117,6 @@ final class FrameReader {
             }
             length |= received.readUnsignedByte() << (Byte.SIZE * headerBytes);
         }
-        if (length < 0 && controls != null) {
-            isControl = true;
-            length &= ~CONTROL;
-        }
         if (body == null && !isAllowed(length)) {
             return false;
         }
@@ -145,11 +126,7 @@ final class FrameReader {
         bodyBytes += piece;
         body = room;
         if (bodyBytes == length) {
-            if (isControl) {
-                Objects.requireNonNull(controls).accept(room, length);
-            } else {
-                listener.onFrame(room, 0, length);
-            }
+            listener.onFrame(room, 0, length);
             space.giveBack(room);
             body = null;
             headerBytes = 0;

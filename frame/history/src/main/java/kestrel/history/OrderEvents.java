@@ -89,21 +89,13 @@ public final class OrderEvents {
     }
 
     private void accepted(Request request) {
-<<<<<<< HEAD
         // A removal that finds its order gone takes no number. That of a ladder has an id which no client knows.
         boolean isRemoval = request.action == Action.REMOVE;
         if (!(isRemoval && result.pairSeq == 0) && wantsRequest(request)) {
             long id = isRemoval ? Math.max(0, request.clientOrderId) : request.clientOrderId;
-            OrderEvent event = add(OrderEvent.Kind.ACCEPTED, request.account, id);
-=======
-        if (wantsRequest(request)) {
-            OrderEvent event = add(
-                    request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED,
-                    request.account,
-                    request.clientOrderId);
+            OrderEvent event = add(request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED, request.account, id);
             event.price = request.price;
             event.quantity = request.quantity;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             event.request = new Request().copyFrom(request);
             event.isOfOrder = request.action == Action.NEW;
             event.side = event.isOfOrder || request.action == Action.REPLACE ? request.side : null;

@@ -78,11 +78,7 @@ final class Mender {
             Encoder question = new Encoder().text(store.service()).varint(position);
             host.mesh()
                     .link(peers.get(attempts % peers.size()))
-<<<<<<< HEAD
                     .call(MessageType.READ_BLOCK, question.flag(known == null), this::onAnswer);
-=======
-                    .call(MessageType.READ_BLOCK, known == null ? question.flag(true) : question, this::onAnswer);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 

@@ -5,44 +5,31 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.replication.consensus.Consensus;
 
 /** Tells the processes that watch this member whether it leads, and the committed configuration. */
 final class Announcer {
     private final Leaders leaders;
-    private final Consensus consensus;
     private final Set<Link> watchers = new LinkedHashSet<>();
     private final List<Consumer<Encoder>> askingToVouch = new ArrayList<>();
     private long term;
     private boolean leads;
     private boolean shortOfDisk;
     private boolean stalled;
-    private HighWater.Holding holding = HighWater.Holding.UNSURE;
     private long venueVersion = -1;
     /** Written once, since a large cluster has a long venue and many watchers. */
     private final Encoder venueMessage = new Encoder();
 
-    Announcer(Mesh mesh, Leaders leaders, Consensus consensus) {
-        this.consensus = consensus;
-        consensus.onLedTerm(() -> watchers.forEach(this::sendHighWater));
+    Announcer(Mesh mesh, Leaders leaders) {
         this.leaders = leaders;
         mesh.on(MessageType.WATCH, (from, _) -> {
             announceVenue();
             watchers.add(from);
-<<<<<<< HEAD
-=======
-            if (!relocations.isEmpty()) {
-                sendRelocations(from);
-            }
-            sendHighWater(from);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             sendVenue(from);
             sendLeader(from);
         });
@@ -51,10 +38,6 @@ final class Announcer {
     }
 
     void update(long newTerm, boolean nowLeads, boolean nowShortOfDisk) {
-        if (holding != consensus.holding()) {
-            holding = consensus.holding();
-            watchers.forEach(this::sendHighWater);
-        }
         announceVenue();
         if (nowLeads != leads || (leads && (newTerm != term || nowShortOfDisk != shortOfDisk))) {
             term = newTerm;
@@ -94,10 +77,6 @@ final class Announcer {
         }
     }
 
-    private void sendHighWater(Link to) {
-        HighWater.tell(to, consensus.tail().position(), consensus.ledTerm(), consensus.holding());
-    }
-
     private void sendLeader(Link to) {
         to.begin(MessageType.LEADER).varint(term).flag(leads).flag(shortOfDisk).flag(stalled);
         to.send();
@@ -108,7 +87,6 @@ final class Announcer {
         if (venue != null && venue.version() != venueVersion) {
             venueVersion = venue.version();
             venue.write(venueMessage.clear().i64(leaders.venueStamp()));
-            watchers.forEach(this::sendHighWater);
             watchers.forEach(this::sendVenue);
         }
     }

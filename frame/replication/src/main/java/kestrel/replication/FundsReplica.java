@@ -52,14 +52,6 @@ public final class FundsReplica extends Replica {
     private final VenueEcho drainEcho;
     private final @Nullable PromotionNotice promotionNotice;
 
-<<<<<<< HEAD
-    /** Null unless its site is a standby that has not been promoted. */
-    private @Nullable StandbyMember standby;
-
-    private long movesAsStandby;
-
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** Null once the member takes part in its group. */
     private @Nullable Newcomer newcomer;
 
@@ -83,29 +75,16 @@ public final class FundsReplica extends Replica {
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
-<<<<<<< HEAD
                 () -> log == null ? 0 : Stamp.micros(log.lastStamp()),
                 group::skewMicros);
-        laneReaders = new LaneReaders(host.mesh());
-=======
-                () -> log == null ? 0 : Stamp.micros(log.lastStamp()));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
         this.oldCluster = oldCluster;
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
-<<<<<<< HEAD
-        sitePlanner = new SitePlanner(group, lease, pairNotes);
-        standby = site.standby() == null || partition > 0
-                ? null
-                : new StandbyMember(group, site, store, census, new StandbyFrame(this));
-        SiteSpec.Standby follower = standby == null ? null : site.standby();
-=======
         drainEcho = new VenueEcho(partition, leaders);
         SiteSpec.Standby follower = partition == 0 ? site.standby() : null;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         promotionNotice = follower == null ? null : new PromotionNotice(group, follower);
         serveSites(host.mesh());
         host.mesh().on(MessageType.CLIENT_TRAFFIC, (from, message) -> {
@@ -179,7 +158,6 @@ public final class FundsReplica extends Replica {
     @Override
     void tick(long nowNanos) {
         oldCluster.step(nowNanos);
-        lease.setHeaps(census.heaps());
         if (promotionNotice != null && standby == null) {
             promotionNotice.step(nowNanos);
         }
@@ -329,21 +307,8 @@ public final class FundsReplica extends Replica {
         return true;
     }
 
-<<<<<<< HEAD
-    private Newcomer.Outcome follow(StandbyMember member) {
-        if (movesAsStandby != group.ownMoves()) {
-            // Only a live site that still commits shows that nobody has voted under its name.
-            movesAsStandby = group.ownMoves();
-            member.onClosing();
-        }
-        if (!member.step(group.host.platform().nanos())) {
-            return Newcomer.Outcome.WAITS;
-        }
-        return member.hasCaughtUp() ? Newcomer.Outcome.FOUNDS : Newcomer.Outcome.RECOVERS;
-=======
     private boolean isNewcomer() {
         return newcomer != null && standby == null;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private void serveSites(Mesh mesh) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Upkeep;
-import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -156,7 +155,6 @@ final class Orderer {
     }
 
     void sendReceipt(Asker to) {
-        HighWater.tell(to.link, log.commit());
         committed.write(to.link.begin(MessageType.ORDERED));
         to.link.send();
     }

@@ -70,11 +70,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
-<<<<<<< HEAD
     final PairNotes pairNotes;
-=======
     final SitePlanner sitePlanner;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;
@@ -94,6 +91,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     /** Null unless its site is a standby that has not been promoted. */
     @Nullable
     StandbyMember standby;
+
+    private long movesAsStandby;
 
     private boolean leaving;
     /** From then on it knows where its log began, also between two leaders. */
@@ -118,6 +117,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
         census = new Census(host, leaders);
+        announcer = new Announcer(host.mesh(), leaders);
 
         Tuning tuning = host.tuning();
         int segmentBytes = (int) tuning.get(Setting.FUNDS_SEGMENT_BYTES);
@@ -125,17 +125,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         int spares = (int) Math.min(SPARE_SEGMENTS, tuning.get(Setting.DISK_BUDGET_BYTES) / 16 / segmentBytes);
         LogOptions options = new LogOptions(segmentBytes, (int) tuning.get(Setting.FUNDS_CACHE_BYTES), spares);
         store = new Store<>(host, ServiceNames.funds(partition), options, 0, archive, this);
-<<<<<<< HEAD
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
         pairNotes = new PairNotes(host, fence.archiveDisk());
-=======
-        consensus = new Consensus(group, store, this::stopLeading, this::couldServe);
-        announcer = new Announcer(host.mesh(), leaders, consensus);
-        consensus.skipToTerm(site.firstTerm());
-        lease = new SiteLease(group, site);
-        sitePlanner = new SitePlanner(group, lease);
+        sitePlanner = new SitePlanner(group, lease, pairNotes);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
@@ -147,7 +141,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
                 causeEntryAfter(log.lastStamp() + 1);
             }
         });
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         replacement = new MemberReplacement(group, leaders, census);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
@@ -324,15 +317,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         announcer.setStalled(triage.lacksPartition());
         long end = log == null ? 0 : log.log.end();
         if (census.step(nowNanos)) {
-<<<<<<< HEAD
             boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
             replacement.step(
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
-=======
-            replacement.step(leads() ? membership() : Membership.ALL, progress().stateBytes(), nowNanos);
             hasBeenReady |= isReady();
-            relocations.save();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            lease.setHeaps(census.heaps());
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
             if (hasMoved()) {
@@ -543,6 +532,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     private boolean join(long nowNanos) {
+        if (standby != null && movesAsStandby != group.ownMoves()) {
+            // Only a live site that still commits shows that nobody has voted under its name.
+            movesAsStandby = group.ownMoves();
+            standby.onClosing();
+        }
         if (standby != null && !standby.step(nowNanos)) {
             return false;
         }

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Decoder;
@@ -41,9 +40,6 @@ final class Replies {
     private final ArrayDeque<Held> sealed = new ArrayDeque<>();
     private final ArrayDeque<Held> unused = new ArrayDeque<>();
     private final ArrayDeque<Lasting> awaitingStandby = new ArrayDeque<>();
-    /** The origins that have been told where the batch ends that is being released. */
-    private final BitSet told = new BitSet();
-
     private long awaitingBytes;
     private long heldBytes;
     private final Decoder reader = new Decoder();
@@ -125,11 +121,9 @@ final class Replies {
         while (!sealed.isEmpty() && sealed.getFirst().batchEnd <= commit) {
             Held held = sealed.removeFirst();
             reader.wrap(held.messages);
-            told.clear();
             while (reader.hasRemaining()) {
                 int address = reader.count();
                 reader.blob(message);
-                tellOnce(address >> 1, held.batchEnd);
                 if ((address & LASTING) != 0 && held.batchEnd > copied) {
                     awaitStandby(
                             new Lasting(held.batchEnd, address >> 1, new Encoder(message.remaining()).raw(message)));
@@ -140,14 +134,6 @@ final class Replies {
             heldBytes -= held.messages.size();
             held.messages.clear();
             unused.push(held);
-        }
-    }
-
-    private void tellOnce(int origin, long batchEnd) {
-        Link link = told.get(origin) ? null : links.get(origin);
-        if (link != null) {
-            told.set(origin);
-            HighWater.tell(link, batchEnd);
         }
     }
 

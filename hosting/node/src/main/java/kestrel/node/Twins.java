@@ -64,14 +64,10 @@ final class Twins implements Agent {
             DerivedService service = byIndex.get(question.count());
             answer.accept(new Encoder().i64(service == null ? 0 : service.haltedAt()));
         });
-<<<<<<< HEAD
         host.mesh()
                 .onCall(
                         MessageType.ASK_UNCROSS,
                         (question, answer) -> answer.accept(uncrossOf(byIndex.get(question.count()))));
-        host.mesh().onCall(MessageType.ASK_RESULTS_END, (_, answer) -> answer.accept(ends().write()));
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         // The copy on disk lets recovery start at once, and keeps a stale funds member from undoing a placement.
         Decoder saved = RecordFile.read(host.folder(""), VENUE_FILE);
         if (saved != null) {

@@ -104,7 +104,6 @@ final class Handshake {
 
     /** Whether the other end has proved one of the secrets that this end has now. */
     boolean sharesSecret() {
-<<<<<<< HEAD
         return hasProvedAny(spec.secret().get().all());
     }
 
@@ -119,16 +118,6 @@ final class Handshake {
                 if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {
                     return true;
                 }
-=======
-        return spec.secret().get().all().stream().anyMatch(this::hasProved);
-    }
-
-    boolean hasProved(String secret) {
-        byte[] right = sign(peersSide, secret);
-        for (int at = 0; at + SIGNATURE_BYTES <= peersSignatures.length; at += SIGNATURE_BYTES) {
-            if (MessageDigest.isEqual(right, Arrays.copyOfRange(peersSignatures, at, at + SIGNATURE_BYTES))) {
-                return true;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
         }
         return false;

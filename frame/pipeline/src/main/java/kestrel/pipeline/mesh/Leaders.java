@@ -59,14 +59,7 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
-<<<<<<< HEAD
         mesh.on(MessageType.WHEREABOUTS, (_, message) -> learn(Whereabouts.read(message)));
-=======
-        mesh.highWater().follow(this::venue);
-        mesh.on(
-                MessageType.RELOCATIONS,
-                (_, message) -> message.list(Relocation::read).forEach(this::relocate));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         mesh.on(MessageType.VENUE_TAKEN, (_, message) -> {
             Map<Integer, Long> next = new HashMap<>(takenVersions);
             next.merge(message.count(), message.varint(), Math::max);

@@ -228,16 +228,9 @@ public final class Link {
         }
     }
 
-<<<<<<< HEAD
     /** Whether it would stay open if the previous secret were retired. */
     public boolean sharesNewestSecret() {
         return handshake != null && open && handshake.sharesNewestSecret();
-=======
-    public boolean knowsNewestSecret() {
-        return open
-                && handshake != null
-                && handshake.hasProved(mesh.spec().secret().get().newest());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     void onProvedAgain(Decoder proof) {
@@ -269,7 +262,6 @@ public final class Link {
             return;
         }
         to.limitFrames(Integer.MAX_VALUE - Long.SIZE);
-        to.trustPeer();
         open = true;
         generation++;
         mesh.changed(this);

@@ -56,7 +56,6 @@ public final class Mesh implements Agent {
     private final Encoder outgoing = new Encoder(4096);
     private final List<String> ending = new ArrayList<>();
     private final Tunnels tunnels;
-    private final HighWater highWater;
     private Secrets secrets;
     private ClusterSpec filed;
     private ClusterSpec spec;
@@ -79,7 +78,6 @@ public final class Mesh implements Agent {
         this.self = self;
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
-        highWater = new HighWater(this);
         platform.network().paceFor(spec.partitions());
         on(MessageType.PROVE_AGAIN, Link::onProvedAgain);
         on(MessageType.ENDING, (_, message) -> hangUpOn(message.text()));
@@ -88,10 +86,6 @@ public final class Mesh implements Agent {
 
     public Platform platform() {
         return platform;
-    }
-
-    public HighWater highWater() {
-        return highWater;
     }
 
     /** Encrypted if the cluster is. */

@@ -51,10 +51,6 @@ public enum MessageType {
     VOTE,
     APPEND,
     APPENDED,
-    /** From a funds member: raises the {@link HighWater} mark that the receiver has of it. */
-    HIGH_WATER,
-    /** Asks any process for its marks of the named members. */
-    ASK_HIGH_WATER,
 
     /** From a retired twin: it still has its files. The answer says whether they are no longer needed. */
     OFFER_COPY,
@@ -115,6 +111,8 @@ public enum MessageType {
     ASK_LAST_STAMP,
     /** Asks a gateway which logs it reaches. One that lacks funds names none. */
     ASK_REACH,
+    /** No longer sent. It keeps the later codes in place. */
+    ASK_RESULTS_END,
     /** From a partition's leader to the first one's: its partition, and the version of the venue that it has committed. */
     VENUE_TAKEN,
     /** From a partition's leader to the order log's: its partition, and where in its log the lanes were handed over. */
@@ -127,8 +125,6 @@ public enum MessageType {
     STANDBY_PROGRESS,
     /** Between the funds members of a standby: what the sender has synced, and whether it still follows. */
     STANDBY_WORD,
-    /** Between the groups of a standby with several partitions: how far the sender's log is consistent with the others. */
-    STANDBY_CUT,
     /** Asks a standby's funds member to renew the caller's lease. */
     ASK_SITE_LEASE,
     /** Asks a funds leader how far its log has committed. The answer waits for a fresh commit. */
@@ -160,5 +156,7 @@ public enum MessageType {
     /** Asks a copy of a log for its {@code Inventory} of the archived record. */
     ASK_INVENTORY,
     /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
-    ASK_LEDGER_COPIED
+    ASK_LEDGER_COPIED,
+    /** Between the groups of a standby with several partitions: how far the sender's log is consistent with the others. */
+    STANDBY_CUT
 }

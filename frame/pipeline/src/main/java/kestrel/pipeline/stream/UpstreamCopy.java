@@ -1,7 +1,6 @@
 package kestrel.pipeline.stream;
 
 import kestrel.log.Cursor;
-import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
@@ -30,7 +29,6 @@ final class UpstreamCopy {
     StreamEnd ended;
 
     private final Upstream stream;
-    private final HighWater.Gauge highWater;
     private final int slot;
     private long serial;
     private int generation;
@@ -38,8 +36,7 @@ final class UpstreamCopy {
     private long pinSent = -1;
     private int pinGeneration;
 
-    UpstreamCopy(Upstream stream, Link link, HighWater.Gauge highWater, int slot) {
-        this.highWater = highWater;
+    UpstreamCopy(Upstream stream, Link link, int slot) {
         this.stream = stream;
         this.link = link;
         this.slot = slot;
@@ -115,7 +112,6 @@ final class UpstreamCopy {
         live = (flags & Subscription.LIVE) != 0;
         busy = (flags & Subscription.BUSY) != 0;
         tipPosition = message.varint();
-        highWater.raiseTo(tipPosition);
         tipWatermark = message.i64();
         answered = true;
         stream.stir();

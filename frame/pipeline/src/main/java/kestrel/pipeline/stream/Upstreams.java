@@ -104,8 +104,7 @@ public final class Upstreams implements Agent {
             slot = slots.size();
             slots.add(null);
         }
-        UpstreamCopy copy =
-                new UpstreamCopy(stream, mesh.link(process), mesh.highWater().of(process), slot);
+        UpstreamCopy copy = new UpstreamCopy(stream, mesh.link(process), slot);
         slots.set(slot, copy);
         return copy;
     }

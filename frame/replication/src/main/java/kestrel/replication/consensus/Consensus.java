@@ -12,7 +12,6 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Health;
-import kestrel.pipeline.mesh.HighWater;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -50,14 +49,9 @@ public final class Consensus {
     private @Nullable FollowerFeed successor;
 
     private long handOverBy;
-<<<<<<< HEAD
     private long timedCommit;
 
     private List<Incarnation> incarnations;
-=======
-    private long ledTerm;
-    private Runnable onLedTerm = () -> {};
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -77,13 +71,9 @@ public final class Consensus {
         this.couldServe = couldServe;
         this.venueMicros = venueMicros;
         election = new Election(group, couldServe);
-<<<<<<< HEAD
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
         incarnations = group.incarnations();
-=======
-        recovery = new Recovery(group, store, this::noteLed, null);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
@@ -108,42 +98,12 @@ public final class Consensus {
         });
     }
 
-<<<<<<< HEAD
     /** The message before may have told of a move. */
     private void on(MessageType type, Mesh.Handler handler) {
         group.host.mesh().on(type, (from, message) -> {
             followOwnMove();
             handler.onMessage(from, message);
         });
-=======
-    /** The latest term that this member knows to have had a leader. All that it takes as committed was committed by then. */
-    public long ledTerm() {
-        return ledTerm;
-    }
-
-    /** The listener hears of a rise before anything of the new term can be passed on. */
-    public void onLedTerm(Runnable listener) {
-        onLedTerm = listener;
-    }
-
-    private void noteLed(long term) {
-        if (term > ledTerm) {
-            ledTerm = term;
-            onLedTerm.run();
-        }
-    }
-
-    public Tail tail() {
-        return log == null ? new Tail(0, 0) : log.tail();
-    }
-
-    public HighWater.Holding holding() {
-        if (recovery == null) {
-            return HighWater.Holding.ALL_IT_SYNCED;
-        }
-        boolean lost = group.isRefilling() || (log == null ? store.needsSnapshot() : log.log.end() == 0);
-        return lost ? HighWater.Holding.LOST : HighWater.Holding.UNSURE;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public @Nullable Leader leader() {
@@ -230,18 +190,13 @@ public final class Consensus {
 
     public void open(ReplicatedLog opened) {
         log = opened;
-        noteLed(opened.tail().term());
     }
 
     /** For a member that has run since before its group could vote or commit, and so has nothing to recover. */
     public void found() {
         followOwnMove();
         recovery = null;
-<<<<<<< HEAD
         group.onRecovered();
-=======
-        group.setRefilling(false);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         observe(Objects.requireNonNull(log).tail().term());
     }
 
@@ -255,8 +210,7 @@ public final class Consensus {
         stepDown(cause);
         follower = null;
         if (recovery == null) {
-            recovery = new Recovery(
-                    group, store, this::noteLed, Objects.requireNonNull(log).tail());
+            recovery = new Recovery(group, store, Objects.requireNonNull(log).tail());
         }
         log = null;
     }
@@ -368,7 +322,6 @@ public final class Consensus {
         // An append still on its way could commit here on the strength of a sync that the asker's disk has lost.
         recoveredOn[member] = Math.max(recoveredOn[member], from.serial());
         if (log != null || store.needsSnapshot()) {
-<<<<<<< HEAD
             Tail tail = log == null ? new Tail(0, 0) : log.tail();
             new Recovery.Standing(
                             group.term(),
@@ -378,10 +331,6 @@ public final class Consensus {
                             leader != null,
                             !group.isSuccessor(member),
                             group.incarnations())
-=======
-            boolean heardBoth = recovery != null && recovery.hasHeardBoth();
-            new Recovery.Standing(group.term(), tail(), holding(), heardBoth)
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }
@@ -412,7 +361,6 @@ public final class Consensus {
                 && election.onVote(from, message, log.tail())) {
             long now = group.host.platform().nanos();
             election.standDown(now);
-            noteLed(group.term());
             leader = new Leader(group, log, store, now - election.stoodAt(), now);
             group.note("leads term " + group.term());
         }
@@ -440,11 +388,7 @@ public final class Consensus {
         observe(term);
         Invariant.check(leader == null, "a term has one leader");
         if (follower == null || !follower.link.equals(from)) {
-<<<<<<< HEAD
             group.onRecovered(group.indexOf(from));
-=======
-            noteLed(term);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             follower = new Follower(group, log, store, from, scratch);
             election.standDown(0);
         }

@@ -5,17 +5,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.mesh.HighWater.Holding;
 import kestrel.pipeline.mesh.MessageType;
-<<<<<<< HEAD
 import kestrel.pipeline.mesh.Whereabouts.Incarnation;
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
@@ -33,7 +27,6 @@ public final class Recovery {
     public static final int BLOCK = 1;
     private static final int TRIMMED = 2;
 
-<<<<<<< HEAD
     /** A member's term and log, whether it has lost a log that it had, whether it leads, whether it has seen the asker's machine recovered, and which machines it takes for the members. */
     record Standing(
             long term,
@@ -57,23 +50,11 @@ public final class Recovery {
                     in.flag(),
                     in.flag(),
                     in.list(Incarnation::read));
-=======
-    /** A member's term and log, and whether it is recovering and has an answer from each of the others. */
-    record Standing(long term, Tail tail, Holding holding, boolean heardBoth) {
-        void write(Encoder out) {
-            tail.write(out.varint(term));
-            out.code(holding).flag(heardBoth);
-        }
-
-        static Standing read(Decoder in) {
-            return new Standing(in.varint(), Tail.read(in), in.code(Holding.values()), in.flag());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 
     private final Group group;
     private final Store<?> store;
-    private final LongConsumer beforeEntriesOfTerm;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     /** For each of those members, when its first answer came, and for how long since then it is known to have given such answers. */
     private final long[] firstAnsweredAt = new long[ClusterSpec.MEMBERS];
@@ -95,16 +76,10 @@ public final class Recovery {
     private long pullAt;
     private long complainAt;
     private @Nullable String deadEnd;
-<<<<<<< HEAD
     private @Nullable String awaited;
-=======
-    private @Nullable String silent;
-    private @Nullable RollCall rollCall;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /** {@code known} is for a member that has kept running, and must only regain the log that it had. */
-    Recovery(Group group, Store<?> store, LongConsumer beforeEntriesOfTerm, @Nullable Tail known) {
-        this.beforeEntriesOfTerm = beforeEntriesOfTerm;
+    Recovery(Group group, Store<?> store, @Nullable Tail known) {
         this.group = group;
         this.store = store;
         target = known;
@@ -132,10 +107,6 @@ public final class Recovery {
         return awaited;
     }
 
-    boolean hasHeardBoth() {
-        return standings.size() == group.peers.size();
-    }
-
     boolean isDone(ReplicatedLog log) {
         return target != null
                 && !target.isAfter(log.tail())
@@ -145,18 +116,11 @@ public final class Recovery {
 
     void onStanding(int member, long askedAt, Standing standing) {
         if (askedAt >= askedFrom) {
-<<<<<<< HEAD
             Standing before = standings.put(member, standing);
             if (before == null || !before.members().equals(standing.members())) {
                 firstAnsweredAt[member] = group.host.platform().nanos();
             }
             answeredFor[member] = askedAt - firstAnsweredAt[member];
-=======
-            standings.put(member, standing);
-            if (rollCall != null) {
-                rollCall.onTail(member, askedAt, standing.tail());
-            }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 
@@ -166,7 +130,6 @@ public final class Recovery {
      */
     void askAfresh() {
         standings.clear();
-        rollCall = null;
         askedFrom = group.host.platform().nanos() + 1;
         askAt = askedFrom;
     }
@@ -183,16 +146,11 @@ public final class Recovery {
                 peer.link().send();
             }
         }
-<<<<<<< HEAD
         // Such an answer is a replaced machine's, or that of a member which could still go on with one.
         standings.values().removeIf(standing -> !standing.members().equals(group.incarnations()));
         if (group.isRefilling()) {
             // This may be a successor that nobody has told so, whom the others answer though they dial the old machine.
             standings.keySet().removeIf(member -> !group.host.mesh().isDialledBy(group.name(member)));
-=======
-        if (rollCall != null) {
-            rollCall.onTail(group.self, nowNanos, log.tail());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         int best = group.self;
         Tail bestTail = log.tail();
@@ -203,7 +161,6 @@ public final class Recovery {
             }
         }
         Membership membership = Membership.of(bestTail.epoch());
-<<<<<<< HEAD
         String silent = silentMember(membership, log);
         if (silent != null && membership.isOut(group.self) && isToldThatItIsOut()) {
             silent = null;
@@ -212,11 +169,6 @@ public final class Recovery {
         String lost = silent == null ? lostLogs(membership) : null;
         awaited = silent == null && lost == null ? predecessorsLease(log) : silent;
         String obstacle = awaited == null ? lost : awaited;
-=======
-        silent = isVouchedFor() ? null : silentMember(membership);
-        String lost = silent == null && !isVouchedFor() ? lostLogs(membership, nowNanos) : null;
-        String obstacle = silent == null ? lost : silent;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         // It is told only once it has been noted, and no longer than it holds.
         deadEnd = nowNanos >= complainAt || lost == null ? lost : deadEnd;
         if (obstacle == null) {
@@ -260,7 +212,6 @@ public final class Recovery {
         return out;
     }
 
-<<<<<<< HEAD
     /**
      * Every commit and election needs the leader that says so, and no other can count on a sync that this member has lost.
      * If that leader is a replaced machine, the two can do nothing.
@@ -269,13 +220,6 @@ public final class Recovery {
         return standings.values().stream()
                 .anyMatch(standing -> standing.leads()
                         && Membership.of(standing.tail().epoch()).isOut(group.self));
-=======
-    /** One answer is enough if every commit and every election needs that member. */
-    private boolean isVouchedFor() {
-        return standings.entrySet().stream()
-                .anyMatch(answer -> answer.getValue().holding() == Holding.ALL_IT_SYNCED
-                        && Membership.of(answer.getValue().tail().epoch()).isInEveryQuorum(answer.getKey()));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private @Nullable String silentMember(Membership membership, ReplicatedLog log) {
@@ -288,7 +232,6 @@ public final class Recovery {
         return null;
     }
 
-<<<<<<< HEAD
     /** Once is enough: no successor of the other member can count from then on unless this one hears of it. */
     private boolean holdsLease(ReplicatedLog log) {
         PairLease.Times own = PairLease.Times.of(group, log);
@@ -321,43 +264,11 @@ public final class Recovery {
         int emptyLogs = group.isRefilling() && !membership.isOut(group.self) ? 1 : 0;
         for (Map.Entry<Integer, Standing> answer : standings.entrySet()) {
             emptyLogs += answer.getValue().refilling() && !membership.isOut(answer.getKey()) ? 1 : 0;
-=======
-    private @Nullable String lostLogs(Membership membership, long nowNanos) {
-        List<Integer> kept = IntStream.range(0, ClusterSpec.MEMBERS)
-                .filter(member -> membership.isOut(member) || !hasLostLog(member))
-                .boxed()
-                .toList();
-        if (kept.size() > 1) {
-            rollCall = null;
-            return null;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
-        String doubt = kept.isEmpty() || hasLostLog(kept.getFirst())
-                ? "No member has its log" + RollCall.REMEDY
-                : doubtOf(kept.getFirst(), nowNanos);
-        return doubt == null
-                ? null
-                : (ClusterSpec.MEMBERS - kept.size())
-                        + " members have lost their logs, so acknowledged requests may be gone. " + doubt;
-    }
-
-    private boolean hasLostLog(int member) {
-        Standing standing = standings.get(member);
-        return member == group.self ? group.isRefilling() : standing != null && standing.holding() == Holding.LOST;
-    }
-
-    private @Nullable String doubtOf(int survivor, long nowNanos) {
-        if (rollCall == null || rollCall.survivor != survivor) {
-            // The survivor takes entries from a lost run's connection until that member's next run has asked it.
-            if (!hasHeardBoth()
-                    || standings.values().stream()
-                            .anyMatch(other -> other.holding() == Holding.LOST && !other.heardBoth())) {
-                return "One of them does not reach both others. Start what is down" + RollCall.REMEDY;
-            }
-            rollCall = new RollCall(group, survivor, nowNanos);
-            complainAt = Math.max(complainAt, nowNanos + COMPLAINT_NANOS / 2);
-        }
-        return rollCall.doubt(nowNanos);
+        return emptyLogs > 1
+                ? emptyLogs
+                        + " members have lost their logs, so acknowledged requests may be gone. Put their disks back, or see the runbooks for a forced recovery"
+                : null;
     }
 
     private void adopt(Tail best) {
@@ -410,7 +321,6 @@ public final class Recovery {
             return false;
         }
         Block block = new Block(answer.remaining()).read(answer);
-        beforeEntriesOfTerm.accept(theirs.term());
         if (!log.merge(block)) {
             return false;
         }

@@ -40,7 +40,7 @@ final class FollowedSite implements Agent {
 
     FollowedSite(Group group, SiteSpec.Standby spec, Supplier<SiteLease.Answer> lease) {
         this.group = group;
-        mesh = new Mesh(group.host.platform(), spec.followed(), SiteStatus.dialerName(group.name(group.self)));
+        mesh = new Mesh(group.host.platform(), spec.followed(), "(standby " + group.name(group.self) + ")");
         upstreams = new Upstreams(mesh);
         leaders = new Leaders(mesh);
         heardAt = mesh.platform().nanos();

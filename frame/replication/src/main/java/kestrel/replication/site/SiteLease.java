@@ -54,13 +54,9 @@ public final class SiteLease {
         this.group = group;
         this.site = site;
         clock = new LeaseClock(group.host.platform());
-<<<<<<< HEAD
-        standby = new StandbyProgress(group.host.mesh());
+        standby = new StandbyProgress(group.host.mesh(), group.partition);
         copiedMark = new CopiedMark(group.host);
         end = new SiteEnd(group, site);
-=======
-        standby = new StandbyProgress(group.host.mesh(), group.partition);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /**
@@ -138,8 +134,7 @@ public final class SiteLease {
                 "",
                 standby.shortfall(nowNanos),
                 0,
-                standby.rules(nowNanos),
-                standby.knowingNewestSecret());
+                standby.rules(nowNanos));
     }
 
     StandbyProgress standby() {

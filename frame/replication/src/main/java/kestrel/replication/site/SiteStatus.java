@@ -1,6 +1,5 @@
 package kestrel.replication.site;
 
-import java.util.List;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.protocol.Decoder;
@@ -16,7 +15,6 @@ import kestrel.protocol.Sites;
  * @param shortfall why it could not trade at once if it were, or an empty text
  * @param compared how many times a standby's member has found a twin's checksum to be the live site's
  * @param rules the version of the latest that all the standby's processes know, or zero while one does not answer
- * @param withNewestSecret the standby's members that have proved the live site's newest secret, each by its {@link #dialerName}
  */
 public record SiteStatus(
         Sites sites,
@@ -27,8 +25,7 @@ public record SiteStatus(
         String obstacle,
         String shortfall,
         long compared,
-        int rules,
-        List<String> withNewestSecret) {
+        int rules) {
 
     public static final String DETACHED =
             "it is detached, so it may lack confirmed transfers until it has caught up with the live site";
@@ -44,11 +41,6 @@ public record SiteStatus(
         CATCHES_UP,
         /** Its site is being promoted, and has yet to log that. */
         TAKES_OVER
-    }
-
-    /** What the live site calls a member of the standby. */
-    public static String dialerName(String member) {
-        return "standby/" + member;
     }
 
     public boolean isOfStandby() {
@@ -76,8 +68,7 @@ public record SiteStatus(
                 .text(obstacle)
                 .text(shortfall)
                 .varint(compared)
-                .varint(rules)
-                .list(withNewestSecret, (name, out) -> out.text(name));
+                .varint(rules);
     }
 
     public static SiteStatus read(Decoder in) {
@@ -90,7 +81,6 @@ public record SiteStatus(
                 in.text(),
                 in.text(),
                 in.varint(),
-                in.count(),
-                in.list(Decoder::text));
+                in.count());
     }
 }

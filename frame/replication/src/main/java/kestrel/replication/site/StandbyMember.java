@@ -138,11 +138,7 @@ public final class StandbyMember {
                 commit,
                 nowNanos,
                 () -> new StandbyProgress.Report(
-<<<<<<< HEAD
-                        spec.pairing(), group.self, commit, unfitness(), processes.leastRules()));
-=======
-                        spec.pairing(), group.partition, group.self, commit, unfitness(), rules.least()));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+                        spec.pairing(), group.self, commit, unfitness(), processes.leastRules(), group.partition));
         return false;
     }
 
@@ -195,12 +191,7 @@ public final class StandbyMember {
                 obstacle(),
                 shortfall,
                 derivation.compared(),
-<<<<<<< HEAD
                 processes.leastRules());
-=======
-                rules.least(),
-                List.of());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void onRequest(SiteRequest request, Consumer<String> answer) {
@@ -276,10 +267,6 @@ public final class StandbyMember {
         if ((log != null && log.tail().epoch() > 0) || (isEmpty && owner.isSiteLive())) {
             return true;
         }
-<<<<<<< HEAD
-        long waitNanos = sites.leaseEndsWithinNanos();
-        return sites.pairing() == spec.pairing()
-=======
         boolean hasBegun = peers.any(Stance.HAS_JOINED) || group.term() > site.firstTerm();
         if (cut == null || cut.isOrderLog()) {
             return hasBegun || (cut == null ? hasOtherSiteStopped(nowNanos) : cut.isReleased());
@@ -292,10 +279,9 @@ public final class StandbyMember {
     }
 
     private boolean hasOtherSiteStopped(long nowNanos) {
-        long waitNanos = sites.leaseNanos() + sites.leaseNanos() / MARGINS_PER_LEASE;
+        long waitNanos = sites.leaseEndsWithinNanos();
         return speaksForSite()
                 && sites.pairing() == spec.pairing()
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 && (sites.stage() == Sites.Stage.HANDED_OVER || nowNanos - waitNanos >= fencedAt);
     }
 
@@ -361,21 +347,17 @@ public final class StandbyMember {
                         + ServiceNames.derived(index, logged.listing().shards());
             }
         }
-<<<<<<< HEAD
-        return waitsFor().isEmpty()
-                ? census.heapCensus()
+        if (!waitsFor().isEmpty()) {
+            return waitsFor();
+        }
+        String ofGroups = cut == null ? "" : cut.shortfall(group.host.platform().nanos());
+        return !ofGroups.isEmpty() ? ofGroups : census.heapCensus()
                         .outgrown(
                                 census.heaps(),
                                 followed.heaps(),
                                 owner.stateBytes(),
                                 spec.twins().size() - 1)
-                        .orElseGet(processes::shortfall)
-                : waitsFor();
-=======
-        return cut == null || !waitsFor().isEmpty()
-                ? waitsFor()
-                : cut.shortfall(group.host.platform().nanos());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+                        .orElseGet(processes::shortfall);
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

@@ -24,18 +24,17 @@ final class StandbyProgress {
      * @param copied the end of what two of the standby's members have synced
      * @param shortfall why the standby could not take over now, or an empty text
      */
-    record Report(long pairing, int group, int member, long copied, String shortfall, int rules) {
+    record Report(long pairing, int member, long copied, String shortfall, int rules, int group) {
         void write(Encoder out) {
-            out.i64(pairing)
-                    .varint(group)
-                    .varint(member)
-                    .varint(copied)
-                    .text(shortfall)
-                    .varint(rules);
+            out.i64(pairing).varint(member).varint(copied).text(shortfall).varint(rules);
+            // Release 0.6.0 reads no group, and has a standby only for one partition.
+            if (group != 0) {
+                out.varint(group);
+            }
         }
 
         static Report read(Decoder in) {
-            return new Report(in.i64(), in.count(), in.count(), in.varint(), in.text(), in.count());
+            return new Report(in.i64(), in.count(), in.varint(), in.text(), in.count(), in.hasRemaining() ? in.count() : 0);
         }
     }
 
@@ -47,8 +46,8 @@ final class StandbyProgress {
     /** A sample of the commits that the standby lacks, oldest first. It thins out as the lag grows. */
     private final ArrayDeque<Commit> owed = new ArrayDeque<>();
 
-    /** To the members of all the standby's groups, by the names that they dial with. */
-    private final Map<String, Link> links = new TreeMap<>();
+    /** To the members of the standby that copy this group's log. */
+    private final Map<Integer, Link> links = new TreeMap<>();
 
     private long pairing;
     private long copied;
@@ -58,15 +57,13 @@ final class StandbyProgress {
     StandbyProgress(Mesh mesh, int group) {
         mesh.on(MessageType.STANDBY_PROGRESS, (from, message) -> {
             Report report = Report.read(message);
-            if (report.pairing == pairing) {
-                links.put(from.peer(), from);
-            }
             // Partition 0 speaks for the whole standby, and grants every member's lease.
             if (report.pairing == pairing && report.group == 0) {
                 heardAt = mesh.platform().nanos();
                 members.put(report.member, new Heard(from, report, heardAt));
             }
             if (report.pairing == pairing && report.group == group) {
+                links.put(report.member, from);
                 copied = Math.max(copied, report.copied);
             }
         });
@@ -124,17 +121,8 @@ final class StandbyProgress {
         return current(nowNanos).mapToInt(Report::rules).min().orElse(0);
     }
 
-<<<<<<< HEAD
     List<Integer> withNewestSecret() {
-        return members.values().stream()
-                .filter(heard -> heard.link.sharesNewestSecret())
-                .map(heard -> heard.report.member)
-=======
-    List<String> knowingNewestSecret() {
-        return links.values().stream()
-                .filter(Link::knowsNewestSecret)
-                .map(Link::peer)
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        return links.keySet().stream().filter(member -> links.get(member).sharesNewestSecret())
                 .toList();
     }
 

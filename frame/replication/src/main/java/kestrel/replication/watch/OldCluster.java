@@ -117,18 +117,11 @@ public final class OldCluster {
 
     private void onPosted(String member, Posting posting) {
         long nowNanos = mesh.platform().nanos();
-        if (posting.archives() == 0) {
+        if (!posting.failure().isEmpty()) {
             complaints.add(member + ": " + posting.failure());
         } else if (endedAt == NEVER) {
-<<<<<<< HEAD
             mesh.platform().note(member + " has posted the notice that ends the old cluster");
             endedAt = nowNanos + posting.stopsWithinNanos();
-=======
-            mesh.platform()
-                    .note(member + " has put the notice that ends the old cluster in " + posting.archives()
-                            + " archives");
-            endedAt = nowNanos + Fence.STOPS_WITHIN_NANOS;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         if (--unanswered == 0 && endedAt == NEVER) {
             String why = String.join("; ", complaints);

@@ -205,25 +205,12 @@ public final class Triage {
     }
 
     private void watchGroups(Venue venue, long nowNanos) {
-<<<<<<< HEAD
-        boolean allLed = areLed(venue.listing().partitions(), nowNanos);
-        boolean ordered =
-                venue.ownership().partitions() > 1 && group.host.mesh().spec().hasOrderLog();
-        allLedAt = allLed ? nowNanos : allLedAt;
-        lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
-        // Shards wait for a partition once its head start is over, although clients have yet to be told of it.
-        int merged = venue.ownership().partitions();
-        unforkedAt = merged == venue.listing().partitions() ? nowNanos : unforkedAt;
-        boolean allFeed = (nowNanos - unforkedAt) / 1000 < Split.HEAD_START_MICROS ? allLed : areLed(merged, nowNanos);
-        fedAt = (ordered ? isLed(ClusterSpec.ORDER, nowNanos) : allFeed) ? nowNanos : fedAt;
-=======
         boolean allLed =
                 IntStream.range(0, venue.listing().partitions()).allMatch(partition -> isLed(partition, nowNanos));
         boolean ordered = venue.ownership().partitions() > 1;
         allLedAt = allLed ? nowNanos : allLedAt;
         lacksPartition = nowNanos - allLedAt > 2 * group.timeoutNanos;
         fedAt = !ordered || isLed(ClusterSpec.ORDER, nowNanos) ? nowNanos : fedAt;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         boolean wasStalled = stalled;
         stalled = nowNanos - fedAt > 2 * group.timeoutNanos;
         if (stalled && !wasStalled && consensus.leader() != null) {
@@ -232,16 +219,8 @@ public final class Triage {
         }
     }
 
-<<<<<<< HEAD
-    private boolean areLed(int partitions, long nowNanos) {
-        return IntStream.range(0, partitions).allMatch(partition -> isLed(partition, nowNanos));
-    }
-
-    private boolean isLed(int other, long nowNanos) {
-=======
     /** Whether a group has a leader that this member hears. */
     public boolean isLed(int other, long nowNanos) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Link leader = leaders.leader(other);
         return other == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
     }

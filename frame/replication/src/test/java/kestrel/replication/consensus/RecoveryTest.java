@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
-import kestrel.pipeline.mesh.HighWater.Holding;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -199,16 +198,11 @@ class RecoveryTest {
             new Recovery.Standing(
                             TERM,
                             new Tail(own.epoch(), own.position() + bytesAheadAtPuppets),
-<<<<<<< HEAD
                             PairLease.Times.of(member.group, member.log()),
                             false,
                             true,
                             true,
                             member.group.incarnations())
-=======
-                            Holding.ALL_IT_SYNCED,
-                            false)
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();
         });

@@ -112,17 +112,11 @@ public final class ClusterFolder {
         secrets = secretWatch;
         List<CredentialWatch<?>> watches = new ArrayList<>(List.of(secretWatch));
         if (file.site() > 0 && member(name).role() == Role.FUNDS) {
-<<<<<<< HEAD
             var followedWatch = new CredentialWatch<>(
                     "the followed site's secret",
                     List.of(credentialFile(FollowedFile.LATER_SECRET)),
                     () -> FollowedFile.secrets(this),
                     _ -> FollowedFile.secrets(this));
-=======
-            SecretFile followed = SecretFile.ofFollowed(this);
-            var followedWatch = new CredentialWatch<>(
-                    "the live site's secret", List.of(followed.path()), followed::read, followed::readAfter);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             followedSecrets = followedWatch;
             watches.add(followedWatch);
         }
@@ -206,8 +200,7 @@ public final class ClusterFolder {
 
     private Node newNode(String name, Platform platform, Disk data, Disk archive, ArchiveMark mark) {
         ClusterSpec spec = spec(member(name));
-        SiteSpec site =
-                member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec, followedSecrets) : SiteSpec.SOLE;
+        SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
         return new Node(
                 spec,
                 file.history(),

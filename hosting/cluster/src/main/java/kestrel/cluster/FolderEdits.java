@@ -33,7 +33,6 @@ public final class FolderEdits {
     public static final int PORTS = 5;
 
     private static final String SECRET = "cluster.toml";
-    private static final String FOLLOWED_SECRET = SecretFile.FOLLOWED + ".toml";
     private static final String FOLLOWED = FollowedFile.CREDENTIAL + ".toml";
     private static final String FOLLOWED_SECRET = FollowedFile.LATER_SECRET + ".toml";
 
@@ -176,10 +175,7 @@ public final class FolderEdits {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
             new Predecessors(folder).copyTo(backup, false);
-<<<<<<< HEAD
             new InheritanceFile(folder).copyWithoutKeysTo(backup);
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);

@@ -6,11 +6,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
-<<<<<<< HEAD
 import kestrel.pipeline.health.Hole;
-=======
-import java.util.function.Supplier;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -19,16 +15,16 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.replication.site.SiteSpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code credentials/followed.toml} holds: how a standby reaches the site that it follows.
  *
+ * @param secret the followed site's
+ * @param origin its first secret, by which its folder is known
  * @param members its funds members
  * @param twins the standby's own placement, which must not change with its addresses. Empty in an earlier release's file
  * @param ledgerGaps as in {@link SiteSpec.Standby}
  */
-<<<<<<< HEAD
 record FollowedFile(
         long pairing,
         String witness,
@@ -37,9 +33,6 @@ record FollowedFile(
         List<ProcessSpec> members,
         List<List<String>> twins,
         List<Hole> ledgerGaps) {
-=======
-record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     static final String CREDENTIAL = "followed";
     /** A copy of the followed site's {@link SecretFile}, once that has changed its secret. */
     static final String LATER_SECRET = "followed-secret";
@@ -48,7 +41,6 @@ record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
 
     static FollowedFile read(ClusterFolder standby) {
         return TomlFile.read(standby.credentialFile(CREDENTIAL), toml -> {
-<<<<<<< HEAD
             toml.only("version", "pairing", "witness", "secret", "origin", "member", "twins", LEDGER_GAP);
             return new FollowedFile(
                     HexFormat.fromHexDigitsToLong(toml.text("pairing")),
@@ -66,13 +58,6 @@ record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
                                     .map(FollowedFile::readGap)
                                     .toList()
                             : List.of());
-=======
-            toml.only("version", "pairing", "witness", "member");
-            return new FollowedFile(
-                    HexFormat.fromHexDigitsToLong(toml.text("pairing")),
-                    toml.text("witness"),
-                    toml.tables("member").stream().map(FollowedFile::readMember).toList());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         });
     }
 
@@ -89,7 +74,7 @@ record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
     }
 
     /** For a funds member of any site. */
-    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own, @Nullable Supplier<Secrets> watched) {
+    static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
         if (folder.file().site() == 0) {
             return new SiteSpec(witnesses, folder.file().history(), null);
@@ -103,11 +88,7 @@ record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
                         file.pairing,
                         new ClusterSpec(
                                 own.id(),
-<<<<<<< HEAD
                                 folder.followedSecrets(),
-=======
-                                watched == null ? SecretFile.ofFollowed(folder).read() : watched,
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                                 file.members,
                                 own.tuning().with(Setting.RELAYS, 0),
                                 own.tls()),
@@ -122,7 +103,9 @@ record FollowedFile(long pairing, String witness, List<ProcessSpec> members) {
                 version = %s
                 pairing = "%016x"
                 witness = "%s"
-                """.formatted(TomlFile.VERSION, pairing, witness));
+                secret = "%s"
+                origin = "%s"
+                """.formatted(TomlFile.VERSION, pairing, witness, secret, origin));
         for (ProcessSpec member : members) {
             toml.append("""
 

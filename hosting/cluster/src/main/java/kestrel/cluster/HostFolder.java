@@ -82,20 +82,11 @@ public final class HostFolder {
                 .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
             files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
-<<<<<<< HEAD
             files.add(folder.credentialFile(FollowedFile.LATER_SECRET));
             files.addAll(new Predecessors(folder).notes());
         } else {
             // For the backups that it may take.
             files.addAll(new Predecessors(folder).notesWithoutKeys());
-=======
-            files.add(SecretFile.ofFollowed(folder).path());
-            files.addAll(new Predecessors(folder).notes());
-            files.add(folder.credentialFile(OldWitness.CREDENTIAL));
-        } else {
-            // For the backups that this host may take.
-            files.addAll(new Predecessors(folder).keylessNotes());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         files.add(folder.credentialFile(OldWitness.CREDENTIAL));
         files.removeIf(Files::notExists);

@@ -120,13 +120,8 @@ public final class JvmOptions {
                 # The JVM's counters are a mapped file, which can stall a pause behind the disk.
                 -XX:-UsePerfData
                 -XX:+ExitOnOutOfMemoryError
-<<<<<<< HEAD
-                """.formatted(heap, young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
-=======
                 # Netty would otherwise make an object for each read and write, and generate code to allocate its buffers.
                 --sun-misc-unsafe-memory-access=allow
-                """.formatted(
-                        holdsAccounts ? "25g" : "6g", young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+                """.formatted(heap, young, role == Role.FUNDS || role == Role.SETTLEMENT ? 4 : 2);
     }
 }

@@ -9,7 +9,7 @@ import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.protocol.Enrolment;
 
-/** Gives an order log to a cluster file that has several partitions and names none, as those of releases up to 0.5.0 do. */
+/** Gives an order log to a cluster file that has several partitions and names none, as those of releases up to 0.6.0 do. */
 final class OrderMembers {
     private static final int PORTS = 2 * ClusterSpec.MEMBERS;
     private static final int FIRST_UNPRIVILEGED_PORT = 1024;

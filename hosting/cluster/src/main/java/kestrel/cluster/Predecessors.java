@@ -32,13 +32,7 @@ import kestrel.runtime.FolderDisk;
 public final class Predecessors implements OldArchives {
     private static final String BUCKET = ".toml";
     private static final String STORAGE = ".folder";
-<<<<<<< HEAD
     private static final String UP_TO = "restored-up-to";
-=======
-    /** Says that the cluster before the backup's was never ended, and that no archive of it is known. */
-    private static final String UNREACHED = "unreached";
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private static final String OWN = "own" + STORAGE;
     private static final String FOLLOWED = "followed" + STORAGE;
     /** Begins the note of an archive that the restore did not reach. An opening does not wait for it. */
@@ -62,7 +56,6 @@ public final class Predecessors implements OldArchives {
      * Notes where the backup says that the archive is, and the named ones. Returns why notices there might not stop the old cluster.
      *
      * @param named folders, or files that name a bucket
-<<<<<<< HEAD
      * @param last the venue with which the restored log ended
      */
     public Optional<String> note(ClusterFolder backup, List<Path> named, Venue last) {
@@ -83,22 +76,10 @@ public final class Predecessors implements OldArchives {
             if (inherits && !note.endsWith(OWN) && !isAway(note)) {
                 owed.add(place.toAbsolutePath().normalize());
             }
-=======
-     * @param neverOpened whether the backup is of a restored venue that has not ended the cluster before it
-     */
-    public boolean note(ClusterFolder backup, List<Path> named, boolean neverOpened) {
-        List<Path> places = new ArrayList<>(named);
-        ArchivePlace.folderNotedIn(backup).ifPresent(places::add);
-        places.add(new ArchivePlace(backup).file());
-        List<Path> inherited = new Predecessors(backup).archiveNotes();
-        for (Path note : inherited) {
-            places.add(isBucket(note) ? note : storageIn(note));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         places.replaceAll(
                 place -> HistoryFolders.storageOf(place.toAbsolutePath().normalize()));
         // A folder that is restored where the old one stood has only its own archive there.
-<<<<<<< HEAD
         places.removeIf(place -> place.startsWith(cluster.path()));
         List<Path> reached = places.stream().distinct().filter(this::canPostIn).toList();
         // A backup in a copy of the archive knows only that copy, whose marks name the original.
@@ -116,18 +97,6 @@ public final class Predecessors implements OldArchives {
                 .filter(place -> !place.startsWith(cluster.path()))
                 .distinct()
                 .toList();
-=======
-        places.removeIf(place -> place.startsWith(cluster.path()) || !canPostIn(place));
-        boolean missesFirst = neverOpened
-                && places.stream()
-                        .noneMatch(place -> Files.isDirectory(place)
-                                ? !HistoryFolders.before(place, backup.file().history())
-                                        .isEmpty()
-                                : inherited.stream()
-                                        .anyMatch(note -> note.toAbsolutePath()
-                                                .normalize()
-                                                .equals(place)));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
         DurableFiles.createEmpty(notes, DurableFiles.PRIVATE_FOLDER);
         try {
@@ -141,7 +110,6 @@ public final class Predecessors implements OldArchives {
                         isFolder ? place + "\n" : Files.readString(place),
                         DurableFiles.PRIVATE);
             }
-<<<<<<< HEAD
             originals.noteBuckets(i -> notes.resolve(AWAY + (distinct.size() + i) + BUCKET));
             Optional<Sites> pair = inherits
                     ? OldWitness.notedIn(backup)
@@ -157,11 +125,6 @@ public final class Predecessors implements OldArchives {
                             Watcher.thatLogged(last, backup.file()),
                             doubt(backup, last));
             DurableFiles.write(notes.resolve(UP_TO), upTo.toml(), DurableFiles.PRIVATE);
-=======
-            if (missesFirst) {
-                DurableFiles.write(notes.resolve(UNREACHED), "", DurableFiles.PRIVATE);
-            }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             // The old storage may yet be mounted in the new folder. This note comes last, and shows that none is
             // missing.
             DurableFiles.write(notes.resolve(OWN), "archive\n", DurableFiles.PRIVATE);
@@ -169,7 +132,6 @@ public final class Predecessors implements OldArchives {
             throw CommandException.cannot("write to", notes, e);
         }
         DurableFiles.syncTree(notes);
-<<<<<<< HEAD
         try {
             return WatchedArchive.doubt(archives(), cluster.file().id(), upTo().cluster());
         } catch (UncheckedIOException | CommandException e) {
@@ -183,9 +145,6 @@ public final class Predecessors implements OldArchives {
         DurableFiles.write(
                 notes.resolve(FOLLOWED), HistoryFolders.storageOf(live.archiveDir()) + "\n", DurableFiles.PRIVATE);
         DurableFiles.syncTree(notes);
-=======
-        return !places.isEmpty() && !missesFirst;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     @Override
@@ -193,28 +152,13 @@ public final class Predecessors implements OldArchives {
         if (!isWhole()) {
             return Posting.failed(notes + " is missing; copy it from the folder that restore made");
         }
-        if (Files.exists(notes.resolve(UNREACHED))) {
-            return Posting.failed("the backup's venue never opened, and no archive of the one before it is known");
-        }
         try {
-<<<<<<< HEAD
             Posting posting = new Succession(cluster, upTo(), archives()).post();
             if (posting.failure().isEmpty()) {
                 hasPosted = true;
             }
             return posting;
         } catch (UncheckedIOException | CommandException | ConfigurationException e) {
-=======
-            OldWitness.tell(cluster);
-            List<Disk> archives = new ArrayList<>();
-            for (Path note : archiveNotes()) {
-                archives.addAll(isBucket(note) ? List.of(bucket(note)) : archivesIn(note));
-            }
-            archives.forEach(archive -> new EndNotices(archive)
-                    .post(cluster.file().history(), UUID.randomUUID().toString()));
-            return new Posting(archives.size(), archives.isEmpty() ? "no archive of it is known" : "");
-        } catch (UncheckedIOException | CommandException e) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             return Posting.failed(String.valueOf(e.getMessage()));
         }
     }
@@ -284,7 +228,6 @@ public final class Predecessors implements OldArchives {
         return FolderDisk.readOnly(notes).list("").stream().map(notes::resolve).toList();
     }
 
-<<<<<<< HEAD
     /** None that an opening waits for if a bucket's key is among those, since a part would pass for the whole. */
     List<Path> notesWithoutKeys() {
         boolean needsKey = archiveNotes().stream().anyMatch(Predecessors::isBucket);
@@ -359,21 +302,6 @@ public final class Predecessors implements OldArchives {
 
     private List<Path> placeNotes() {
         return notes().stream().filter(note -> !note.endsWith(UP_TO)).toList();
-=======
-    /** All but those of buckets, which hold their keys. */
-    List<Path> keylessNotes() {
-        return notes().stream().filter(note -> !isBucket(note)).toList();
-    }
-
-    private List<Path> archiveNotes() {
-        return notes().stream().filter(note -> !note.endsWith(UNREACHED)).toList();
-    }
-
-    void copyTo(Path backup, boolean withKeys) {
-        (withKeys ? notes() : keylessNotes())
-                .forEach(note ->
-                        DurableFiles.copy(note, backup.resolve(cluster.path().relativize(note))));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private static boolean isBucket(Path note) {

@@ -6,15 +6,8 @@ import kestrel.pipeline.spec.Secrets;
 
 /** The file among a cluster's credentials that holds its {@link Secrets}. */
 public record SecretFile(Path path) {
-    static final String FOLLOWED = "followed-secret";
-
     public static SecretFile of(ClusterFolder folder) {
         return new SecretFile(folder.credentialFile("cluster"));
-    }
-
-    /** A standby's copy of the live site's. */
-    static SecretFile ofFollowed(ClusterFolder standby) {
-        return new SecretFile(standby.credentialFile(FOLLOWED));
     }
 
     public Secrets read() {

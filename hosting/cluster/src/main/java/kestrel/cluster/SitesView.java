@@ -37,11 +37,6 @@ public record SitesView(List<SiteStatus> members) {
         return best().isOfStandby();
     }
 
-    /** Whether this site runs the venue, and has a standby. */
-    public boolean isFollowed() {
-        return !isStandby() && !isSuperseded() && sites().hasStandby();
-    }
-
     public boolean hasLeader() {
         return best().part() == Part.LEADS;
     }

@@ -1,5 +1,6 @@
 package kestrel.cluster;
 
+import kestrel.pipeline.spec.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;
@@ -134,7 +134,6 @@ public final class StandbyFolder {
                 Secrets secrets = live.spec().secret().get();
                 Secrets own = SecretFile.of(standby).read();
                 SecretFile.of(standby).write(new Secrets(own.newest(), null, own.origin(), secrets.signing()));
-<<<<<<< HEAD
                 new FollowedFile(
                                 pairing,
                                 witness.name(),
@@ -144,10 +143,6 @@ public final class StandbyFolder {
                                 twins(standby),
                                 List.of())
                         .write(standby);
-=======
-                SecretFile.ofFollowed(standby).write(secrets);
-                new FollowedFile(pairing, witness.name(), funds).write(standby);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 fill.accept(standby);
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
@@ -198,8 +193,7 @@ public final class StandbyFolder {
     private static boolean tookOverFrom(ClusterFolder promoted, ClusterFolder other) {
         return promoted.file().site() > other.file().site()
                 && other.file().id() == promoted.file().id()
-                && SecretFile.ofFollowed(promoted)
-                        .read()
+                && FollowedFile.read(promoted)
                         .origin()
                         .equals(other.spec().secret().get().origin());
     }

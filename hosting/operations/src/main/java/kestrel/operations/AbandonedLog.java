@@ -13,11 +13,8 @@ import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.Store;
-<<<<<<< HEAD
 import kestrel.protocol.Stamp;
-=======
 import org.jspecify.annotations.Nullable;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 /** What a funds log had committed when its site stopped, as its members' disks and its archive show it. */
 final class AbandonedLog {
@@ -76,14 +73,10 @@ final class AbandonedLog {
     Supplier<@Nullable Entry> read(Cursor from) {
         // The archive is whole, but may end sooner, so it serves only what the member has trimmed or cannot read.
         Reader reader = new Reader(List.of(committed.log, archived), from);
-<<<<<<< HEAD
-        while (reader.at.position() < committed.end.position()) {
-=======
         return () -> {
-            if (reader.at.position() >= committed.end) {
+            if (reader.at.position() >= committed.end.position()) {
                 return null;
             }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             if (!reader.next()) {
                 throw new CommandException("neither the old site's funds log nor its archive can be read at position "
                         + reader.at.position() + "; copy its archive into the old folder");

@@ -158,11 +158,7 @@ public final class Backup {
             return work.get();
         } catch (RuntimeException e) {
             DurableFiles.discard(path);
-<<<<<<< HEAD
             throw e instanceof Overtaken || e instanceof Violation || e instanceof Unreadable
-=======
-            throw e instanceof Overtaken || e instanceof Unreadable || e instanceof Violation
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     ? new CommandException("the backup could not be finished: " + e.getMessage(), e)
                     : e;
         }

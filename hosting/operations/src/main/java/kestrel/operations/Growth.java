@@ -90,51 +90,13 @@ public final class Growth {
 
     /** Gives a process that has stopped another address. It then copies its data from its peers. */
     public ProcessSpec replace(String name, Place place) {
-<<<<<<< HEAD
         ProcessSpec old = site.process(name);
         if (site.cluster.status(old).health() != ProcessState.Health.DOWN) {
-=======
-        return enrol(successor(name, place));
-    }
-
-    /** The same for two members of one funds group. They go on from the third, if it can show that it has everything. */
-    public List<ProcessSpec> replaceTwo(List<String> names, List<Place> places) {
-        ProcessSpec one = successor(names.getFirst(), places.getFirst());
-        ProcessSpec other = successor(names.getLast(), places.getLast());
-        if (one.role() != Role.FUNDS
-                || other.role() != Role.FUNDS
-                || one.partition() != other.partition()
-                || one.name().equals(other.name())) {
-            throw new CommandException(
-                    "only two members of one funds partition are replaced together; replace others one by one");
-        }
-        List<ProcessSpec> both = List.of(one, other);
-        List<ProcessSpec> members = FolderEdits.with(site.folder, both);
-        LostMember.relocate(site, both);
-        FolderEdits.setMembers(site.folder, members);
-        if (both.stream().allMatch(ThisMachine::hosts)) {
-            site.cluster.start(names, site.timeout());
-        } else {
-            // Neither is live until the operator has started the other.
-            site.cluster
-                    .processes()
-                    .start(both.stream()
-                            .filter(ThisMachine::hosts)
-                            .map(ProcessSpec::name)
-                            .toList());
-        }
-        return both;
-    }
-
-    private ProcessSpec successor(String name, Place place) {
-        ProcessSpec old = site.folder.member(name);
-        if (site.cluster.status(List.of(name)).getFirst().health() != ProcessState.Health.DOWN) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             throw new CommandException(name + " still runs; stop it first, after kestrel ready-to-stop " + name);
         }
-        return old.movedTo(
+        return enrol(old.movedTo(
                 new Address(place.host(), place.basePort() == 0 ? old.address().port() : place.basePort()),
-                place.zone());
+                place.zone()));
     }
 
     /** Moves a process's twins away, stops it if it runs here, and takes it out of the cluster file. */
@@ -231,13 +193,9 @@ public final class Growth {
         List<ProcessSpec> members = FolderEdits.with(
                 site.folder, Stream.concat(known.stream(), Stream.of(process)).toList());
         if (awaited) {
-<<<<<<< HEAD
             LostMember.relocate(site, process);
         } else if (process.role() == Role.FUNDS) {
             LostMember.relocateByLog(site, process, () -> log(process));
-=======
-            LostMember.relocate(site, List.of(process));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         } else {
             log(process);
         }

@@ -52,11 +52,8 @@ public final class Losses {
         REFERENCE,
         MAKER_FEE,
         TAKER_FEE,
-<<<<<<< HEAD
-        TARGET_CLIENT_ORDER_ID
-=======
+        TARGET_CLIENT_ORDER_ID,
         REBATE
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public static final String HEADER =
@@ -104,11 +101,7 @@ public final class Losses {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-<<<<<<< HEAD
-            if (kind == LaneRecord.REQUEST && withRequests && !kept.hasRequest(results)) {
-=======
-            if (kind == LaneRecord.REQUEST && withRequests && !results.request.isTriggered()) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            if (kind == LaneRecord.REQUEST && withRequests && !results.request.isTriggered() && !kept.hasRequest(results)) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE && !kept.hasTrade(results)) {
                 addTrade(stamp, asSettled(results.request, results.trade));

@@ -24,21 +24,11 @@ final class LostMember {
                 && Site.leader(site.survey(), process.partition()).isEmpty();
     }
 
-<<<<<<< HEAD
     /**
      * Returns once both other members have it on their disks. Only then may the successor start. A standby's other processes have no
      * vote, so for them the members that run will do.
      */
     static void relocate(Site site, ProcessSpec successor) {
-=======
-    /** For members of one group. Returns once its other members have the addresses on their disks. Only then may a successor start. */
-    static void relocate(Site site, List<ProcessSpec> successors) {
-        int partition = successors.getFirst().partition();
-        List<String> survivors = site.folder.spec().members(partition).stream()
-                .filter(member -> successors.stream()
-                        .noneMatch(successor -> successor.name().equals(member)))
-                .toList();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         var survey = site.survey();
         List<String> survivors = successor.role() == Role.FUNDS
                 ? survivors(survey, successor)
@@ -47,20 +37,16 @@ final class LostMember {
                         .toList();
         if (!survey.processes().keySet().containsAll(survivors)) {
             throw new CommandException(
-                    "funds partition " + partition + " has no leader, so " + String.join(" and ", survivors)
-                            + (survivors.size() == 1
-                                    ? " must run; start it"
-                                    : " must both run; start them, or name both members if two machines are lost"));
+                    "funds partition " + successor.partition() + " has no leader, so " + String.join(" and ", survivors)
+                            + " must both run; start them, or see the runbooks if two disks are lost");
         }
 
-        for (ProcessSpec successor : successors) {
-            Encoder question = question(successor, survey);
-            for (String survivor : survivors) {
-                site.await(
-                        survivor + " to take the new address",
-                        () -> Site.unless(
-                                give(site, survivor, question), "it does not answer, or has been given a later one"));
-            }
+        Encoder question = question(successor, survey);
+        for (String survivor : survivors) {
+            site.await(
+                    survivor + " to take the new address",
+                    () -> Site.unless(
+                            give(site, survivor, question), "it does not answer, or has been given a later one"));
         }
     }
 

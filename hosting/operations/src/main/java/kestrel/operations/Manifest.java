@@ -1,18 +1,14 @@
 package kestrel.operations;
 
+import java.util.Map;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.Map;
-import java.util.Optional;
-=======
 import java.util.Optional;
 import java.util.stream.Stream;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;

@@ -193,19 +193,11 @@ final class OldSnapshots {
                 Cursor from = wiring.inputCursor(
                         lane, header, wiring.spec().process(member.process()).partition());
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
-<<<<<<< HEAD
                 from.write(question);
-                return !hasGapAfter(member.status(), from)
+                return LaneCursors.isHandedOver(from) || (!hasGapAfter(member.status(), from)
                         && site.remote
-=======
-                Cursor from = wiring.inputCursor(
-                        lane, header, wiring.spec().process(member.process()).partition());
-                from.write(question);
-                return LaneCursors.isHandedOver(from)
-                        || site.remote
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                                 .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
-                                .orElse(false);
+                                .orElse(false));
             });
         });
     }

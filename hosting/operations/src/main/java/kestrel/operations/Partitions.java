@@ -26,10 +26,7 @@ import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.CallOffPartition;
-<<<<<<< HEAD
-=======
 import kestrel.protocol.operate.Dismiss;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.operate.Enrol;
 
 /**
@@ -133,7 +130,6 @@ public final class Partitions {
         return action;
     }
 
-<<<<<<< HEAD
     /** A member that was replaced during an earlier try is still enrolled, perhaps elsewhere. */
     private Venue reenrol(AddPartition action, Venue venue) {
         Venue latest = venue;
@@ -144,7 +140,8 @@ public final class Partitions {
             }
         }
         return latest;
-=======
+    }
+
     private void enrolOrderMembers(Venue venue) {
         members(ClusterSpec.ORDER).stream()
                 .filter(member -> !venue.placement().names(member.name()))
@@ -154,7 +151,6 @@ public final class Partitions {
     private List<ProcessSpec> newMembers(int added) {
         return Stream.concat(members(added).stream(), added == 1 ? members(ClusterSpec.ORDER).stream() : Stream.empty())
                 .toList();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private void startMembers(int added) {

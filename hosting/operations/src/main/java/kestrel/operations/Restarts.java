@@ -51,12 +51,8 @@ public final class Restarts {
      * @param successor empty for either follower
      */
     public static String handOver(Site site, int partition, String successor) {
-<<<<<<< HEAD
         ClusterSpec spec = site.survey().wiring().spec();
-        if (partition < 0 || partition >= spec.partitions()) {
-=======
-        if (!site.folder.spec().groups().contains(partition)) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        if (!spec.groups().contains(partition)) {
             throw new CommandException("there is no funds partition " + partition);
         }
         if (!successor.isEmpty() && !spec.members(partition).contains(successor)) {

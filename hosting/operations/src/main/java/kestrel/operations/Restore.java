@@ -20,12 +20,9 @@ import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.Placer;
-<<<<<<< HEAD
 import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.node.Node;
@@ -62,7 +59,6 @@ public final class Restore {
     private final ArchivedLogs.Reach reach;
     private final long untilStamp;
     private long history;
-    private boolean neverOpened;
     private @Nullable ClusterFolder restored;
     private @Nullable Venue replaced;
     private Optional<String> doubt = Optional.empty();
@@ -160,11 +156,6 @@ public final class Restore {
         return history;
     }
 
-    /** Whether {@link #into} found that the backup's venue was itself restored, and had not ended the cluster before it. */
-    public boolean wasNeverOpened() {
-        return neverOpened;
-    }
-
     /**
      * Writes the folder.
      *
@@ -230,15 +221,7 @@ public final class Restore {
     private Venue beginHistory(ClusterFolder folder, RestoredFunds funds, Set<String> keptKeys, boolean drill) {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
-<<<<<<< HEAD
         replaced = last;
-=======
-        neverOpened =
-                last.owesFence() && last.listing().history() == saved.file().history();
-        if (!drill) {
-            OldWitness.note(folder, last.sites());
-        }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())

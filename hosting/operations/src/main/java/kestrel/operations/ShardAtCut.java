@@ -1,11 +1,11 @@
 package kestrel.operations;
 
+import kestrel.pipeline.stream.LaneCursors;
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import kestrel.audit.RemoteCluster;
@@ -48,23 +48,29 @@ record ShardAtCut(Site site, Survey survey, List<Prefix> prefixes, long cut) {
     }
 
     private DerivedMachine replay(int shard, long keptStamp) {
-        Restored<DerivedMachine> start = load(shard, keptStamp);
-        SortedMap<Long, Encoder> slices = new TreeMap<>();
-        Backup.Sink sink = (stamp, payload, _) -> {
-            if (stamp > start.header().stamp() && stamp <= cut && BatchReader.narrow(payload, shard)) {
-                slices.put(stamp, new Encoder(0).raw(payload));
+        record Slice(int source, long stamp, long end, Encoder bytes) {}
+        ReplayedShard replayed = new ReplayedShard(survey.wiring(), shard, load(shard, keptStamp));
+        List<Slice> slices = new ArrayList<>();
+        for (int index = 0; index < prefixes.size(); index++) {
+            int source = index;
+            Cursor from = replayed.start(source);
+            if (LaneCursors.isHandedOver(from)) {
+                continue;
             }
-        };
-        for (int partition = 0; partition < prefixes.size(); partition++) {
-            Prefix prefix = prefixes.get(partition);
-            Cursor from = survey.wiring().inputCursor(shard, start.header(), partition);
-            Backup.read(site, ServiceNames.funds(partition), from, prefix.end(), cut, sink);
+            Backup.Sink sink = (stamp, payload, after) -> {
+                if (stamp <= cut && BatchReader.narrow(payload, shard)) {
+                    slices.add(new Slice(source, stamp, after.position(), new Encoder(0).raw(payload)));
+                }
+            };
+            Prefix prefix = prefixes.get(source);
+            Backup.read(site, ServiceNames.funds(survey.wiring().groups().get(source)), from, prefix.end(), cut, sink);
             prefix.tail().forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
         }
+        slices.sort(Comparator.comparingLong(Slice::stamp));
         Encoder results = new Encoder();
-        slices.forEach((stamp, slice) ->
-                start.machine().apply(Stamp.partition(stamp), stamp, new Decoder().wrap(slice), results.clear()));
-        return start.machine();
+        slices.forEach(slice ->
+                replayed.offer(slice.source, slice.stamp, slice.end, new Decoder().wrap(slice.bytes), results.clear()));
+        return replayed.machine();
     }
 
     private Restored<DerivedMachine> load(int shard, long keptStamp) {
@@ -78,7 +84,7 @@ record ShardAtCut(Site site, Survey survey, List<Prefix> prefixes, long cut) {
                 .map(found -> fetch(found.getKey(), found.getValue().number(), machines))
                 .orElseGet(() -> {
                     Memory empty = new Memory();
-                    return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(prefixes.size()));
+                    return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(survey.wiring().firstInputs(shard)));
                 });
     }
 

@@ -13,11 +13,8 @@ import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
-<<<<<<< HEAD
 import kestrel.cluster.Credential;
-=======
 import kestrel.cluster.ProcessState;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.StandbyFolder;
@@ -156,18 +153,10 @@ public final class Standby {
                 Progress.say("the witness now names this site; waiting for the other's lease to run out");
             }
         }
-<<<<<<< HEAD
-        Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
+        Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
         remark("promote the standby site");
         return venue(
                 promoted -> promoted.sites().live() >= cluster.folder().file().site());
-=======
-        Site.await(
-                "this site to take over",
-                timeout,
-                () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
-        return remark("promote the standby site");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Returns false if the live site is silent. */
@@ -185,9 +174,6 @@ public final class Standby {
         return !follows(last);
     }
 
-<<<<<<< HEAD
-    private String gatewayObstacle() {
-=======
     private boolean isEveryGroupLed() {
         List<String> members = cluster.folder().members(Role.FUNDS).stream()
                 .map(ProcessSpec::name)
@@ -196,8 +182,7 @@ public final class Standby {
                 >= members.size() / ClusterSpec.MEMBERS;
     }
 
-    private void requireGateway() {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    private String gatewayObstacle() {
         List<String> gateways = cluster.folder().members(Role.GATEWAY).stream()
                 .map(ProcessSpec::name)
                 .toList();

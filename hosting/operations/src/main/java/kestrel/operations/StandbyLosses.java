@@ -1,22 +1,23 @@
 package kestrel.operations;
 
+import org.jspecify.annotations.Nullable;
+import kestrel.replication.OrderMachine;
+import kestrel.protocol.operate.RelistPair;
+import kestrel.pipeline.stream.LaneCursors;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.spec.ClusterSpec;
+import java.util.function.Supplier;
+import java.util.PriorityQueue;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Function;
-<<<<<<< HEAD
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.audit.History;
-=======
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import kestrel.audit.LaneSources;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -31,10 +32,7 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
-import kestrel.pipeline.spec.Wiring;
-import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -46,46 +44,42 @@ import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
-import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds on the old site's disks what a forced promotion lost. The requests are in its funds log. A shard tells its results before it
  * writes them, so the trades are made again from that log. Nothing is written to those disks.
  */
 public final class StandbyLosses {
-<<<<<<< HEAD
+    /** @param source the place of its log among {@link #groups} */
+    private record Batch(int source, Entry entry, boolean isLost) {}
+
     private interface SliceVisitor {
-        void visit(Entry entry, int lane, Decoder slice);
+        void visit(Batch batch, int lane, Decoder slice);
     }
 
     private final Encoder results = new Encoder();
-=======
-    private record Shard(Restored<DerivedMachine> state, LaneSources sources, List<Cursor> taken) {}
-
-    private record Head(int source, Entry entry, Supplier<@Nullable Entry> rest) {}
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final ClusterFolder old;
-    private final Wiring wiring;
-    private final Losses losses;
-    private final List<Shard> shards = new ArrayList<>();
-    private final BatchReader batch = new BatchReader();
-    private final FeedbackCursors unused = new FeedbackCursors(List.of());
-    private final Encoder results = new Encoder();
     private final Folder archive;
     private final Venue venue;
+    private final Wiring wiring;
+    /** The old site's replicated logs. */
+    private final List<Integer> groups;
+
     private final long cutMicros;
 
     private StandbyLosses(ClusterFolder old, Venue venue, long cutMicros) {
         this.old = old;
         this.venue = venue;
-        wiring = new Wiring(old.spec(), venue.withPlacement(venue.placement().withEnrolled(List.of())));
-        losses = new Losses(venue.listing());
         this.cutMicros = cutMicros;
+        wiring = new Wiring(old.spec(), venue.withPlacement(venue.placement().withEnrolled(List.of())));
+        int partitions = venue.sites().cut().size();
+        if (partitions > 1 && partitions != venue.listing().partitions()) {
+            throw new CommandException("a funds partition has been added since the promotion");
+        }
+        groups = partitions > 1 ? wiring.groups() : List.of(0);
         archive = new Folder(new ArchivePlace(old).open(), "", old.file().id());
     }
 
@@ -96,7 +90,6 @@ public final class StandbyLosses {
         if (promoted.isStandby()) {
             throw new CommandException("this standby has not been promoted");
         }
-<<<<<<< HEAD
         StandbyLosses finder = new StandbyLosses(old, venue, venue.sites().sinceMicros());
         return finder.list(finder.listingAtCut(promoted.folder));
     }
@@ -119,7 +112,7 @@ public final class StandbyLosses {
                             since.stream().filter(ListAsset.class::isInstance).count()),
                     withoutLast(
                             listing.pairs(),
-                            since.stream().filter(ListPair.class::isInstance).count()));
+                            since.stream().filter(one -> one instanceof ListPair || one instanceof RelistPair).count()));
         }
     }
 
@@ -128,13 +121,12 @@ public final class StandbyLosses {
     }
 
     private Losses list(Listing atCut) {
-        AbandonedLog log = new AbandonedLog(
-                old.spec().members(0).stream().map(this::data).toList(), archive, ServiceNames.funds(0), cutMicros);
+        List<AbandonedLog> logs = groups.stream().map(this::open).toList();
         LaterListings later = new LaterListings(atCut);
-        List<Restored<DerivedMachine>> takenOver = statesBeforeCut();
-        read(log, takenOver, (entry, lane, slice) -> {
-            if (!isLost(entry)) {
-                var _ = apply(takenOver, entry, lane, slice);
+        List<ReplayedShard> takenOver = shardsBeforeCut();
+        read(logs, takenOver, (batch, lane, slice) -> {
+            if (!batch.isLost) {
+                var _ = apply(takenOver, batch, lane, slice);
             } else if (lane == atCut.transferLane()) {
                 later.addSlice(slice);
             }
@@ -147,121 +139,89 @@ public final class StandbyLosses {
         takenOver.clear();
 
         Losses losses = new Losses(later.listing(), true);
-        List<Restored<DerivedMachine>> shards = statesBeforeCut();
-        read(log, shards, (entry, lane, slice) -> {
-            if (isLost(entry)) {
-                losses.addSlice(entry.stamp(), new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
+        List<ReplayedShard> shards = shardsBeforeCut();
+        read(logs, shards, (batch, lane, slice) -> {
+            long stamp = batch.entry.stamp();
+            // The order log has only copies of the partitions' requests.
+            if (batch.isLost && groups.get(batch.source) != ClusterSpec.ORDER) {
+                losses.addSlice(stamp, new Decoder().wrap(slice.array(), slice.offset(), slice.remaining()));
             }
-            if (apply(shards, entry, lane, slice) && isLost(entry)) {
-                losses.addTrades(entry.stamp(), new Decoder().wrap(results), kept);
-=======
-        if (venue.sites().cut().size() != venue.listing().partitions()) {
-            throw new CommandException("a funds partition has been added since the promotion");
-        }
-        return new StandbyLosses(old, venue, venue.sites().sinceMicros()).replay();
-    }
-
-    private Losses replay() {
-        int sources = wiring.groups().size();
-        for (int index = 0; index < wiring.shards(); index++) {
-            int shard = index;
-            Restored<DerivedMachine> state = stateBeforeCut(shard);
-            List<Cursor> taken = IntStream.range(0, sources)
-                    .mapToObj(source -> wiring.inputCursor(shard, state.header(), source))
-                    .toList();
-            shards.add(new Shard(state, new LaneSources(wiring, shard, state.header()), taken));
-        }
-        PriorityQueue<Head> merge = new PriorityQueue<>(Comparator.comparingLong(head -> head.entry.stamp()));
-        IntStream.range(0, sources).forEach(source -> offer(source, open(source), merge));
-        for (Head head; (head = merge.poll()) != null; offer(head.source, head.rest, merge)) {
-            take(head.source, head.entry);
-        }
+            if (apply(shards, batch, lane, slice) && batch.isLost) {
+                losses.addTrades(stamp, new Decoder().wrap(results), kept);
+            }
+        });
         return losses;
     }
 
-    private static void offer(int source, Supplier<@Nullable Entry> entries, PriorityQueue<Head> merge) {
-        Entry next = entries.get();
-        if (next != null) {
-            merge.add(new Head(source, next, entries));
+    private AbandonedLog open(int group) {
+        return new AbandonedLog(
+                old.spec().members(group).stream().map(this::data).toList(),
+                archive,
+                ServiceNames.funds(group),
+                Stamp.micros(lastKept(group)));
+    }
+
+    /** The stamp up to which the standby took a log over. The order log may have gone a little further. */
+    private long lastKept(int group) {
+        if (groups.size() == 1) {
+            return Stamp.at(cutMicros + 1) - 1;
         }
+        List<Long> cut = venue.sites().cut();
+        return group == ClusterSpec.ORDER ? Collections.max(cut) : cut.get(group);
     }
 
-    /** From the cut, or from where a shard needs it if that is earlier. */
-    private Supplier<@Nullable Entry> open(int source) {
-        int group = wiring.groups().get(source);
-        AbandonedLog log = new AbandonedLog(
-                old.spec().members(group).stream().map(this::data).toList(), archive, ServiceNames.funds(group));
-        Stream<Cursor> needed = shards.stream()
-                .map(shard -> shard.taken.get(source))
-                .filter(cursor -> !LaneCursors.isHandedOver(cursor));
-        Stream<Cursor> cut = group == ClusterSpec.ORDER
-                ? Stream.empty()
-                : Stream.of(log.before(venue.sites().cut().get(group)));
-        return log.read(Stream.concat(needed, cut)
-                .min(Comparator.comparingLong(Cursor::position))
-                .orElseThrow());
+    private boolean isLost(int group, Entry entry) {
+        return group == ClusterSpec.ORDER
+                ? Stamp.micros(entry.stamp()) > cutMicros
+                        || OrderMachine.batchStampsOf(entry.payload()).stream()
+                                .anyMatch(stamp -> stamp > lastKept(Stamp.partition(stamp)))
+                : entry.stamp() > lastKept(group);
     }
 
-    private void take(int source, Entry entry) {
-        long stamp = entry.stamp();
-        boolean orders = wiring.groups().get(source) == ClusterSpec.ORDER;
-        batch.read(entry.payload(), unused);
-        List<Long> batches = orders ? OrderMachine.batchStamps(batch.body()) : List.of(stamp);
-        boolean lost = Stamp.micros(stamp) > cutMicros
-                || batches.stream().anyMatch(one -> one > venue.sites().cut().get(Stamp.partition(one)));
-        for (int lane = 0; lane < venue.listing().lanes(); lane++) {
-            Decoder whole = batch.slice(lane);
-            Supplier<Decoder> slice = () -> new Decoder().wrap(whole.array(), whole.offset(), whole.remaining());
-            if (lost && !orders) {
-                losses.addSlice(stamp, slice.get());
-            }
-            Shard shard = lane < shards.size() && whole.hasRemaining() ? shards.get(lane) : null;
-            if (shard != null
-                    && shard.sources.isOpen(source)
-                    && entry.end() > shard.taken.get(source).position()) {
-                shard.sources.follow(source, slice.get());
-                shard.state.machine().apply(source, stamp, slice.get(), results.clear());
-                if (lost && !results.isEmpty()) {
-                    losses.addTrades(stamp, new Decoder().wrap(results));
-                }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
-            }
-        }
-    }
-
-    private boolean isLost(Entry entry) {
-        return Stamp.micros(entry.stamp()) > cutMicros;
-    }
-
-    /** Gives every slice from the earliest of the states on. */
-    private static void read(AbandonedLog log, List<Restored<DerivedMachine>> shards, SliceVisitor visitor) {
-        Cursor from = Collections.min(
-                shards.stream().map(shard -> shard.header().input(0)).toList(),
-                Comparator.comparingLong(Cursor::position));
-        BatchReader batch = new BatchReader();
+    /** Gives every slice that a shard needs or the standby lacked, by their stamps. */
+    private void read(List<AbandonedLog> logs, List<ReplayedShard> shards, SliceVisitor visitor) {
+        List<Supplier<@Nullable Entry>> readers = IntStream.range(0, logs.size())
+                .mapToObj(source -> logs.get(source).read(firstNeeded(source, logs.get(source), shards)))
+                .toList();
+        PriorityQueue<Batch> merge = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.entry.stamp()));
+        IntStream.range(0, readers.size()).forEach(source -> offer(source, readers.get(source).get(), false, merge));
+        BatchReader reader = new BatchReader();
         FeedbackCursors unused = new FeedbackCursors(List.of());
-        log.read(from, entry -> {
-            batch.read(entry.payload(), unused);
-            for (int lane = 0; lane < batch.laneLimit(); lane++) {
-                visitor.visit(entry, lane, batch.slice(lane));
+        for (Batch batch = merge.poll(); batch != null; batch = merge.poll()) {
+            reader.read(batch.entry.payload(), unused);
+            for (int lane = 0; lane < Math.min(reader.laneLimit(), venue.listing().lanes()); lane++) {
+                visitor.visit(batch, lane, reader.slice(lane));
             }
-        });
+            offer(batch.source, readers.get(batch.source).get(), batch.isLost, merge);
+        }
+    }
+
+    private void offer(int source, @Nullable Entry entry, boolean followsLoss, PriorityQueue<Batch> merge) {
+        if (entry != null) {
+            merge.add(new Batch(source, entry, followsLoss || isLost(groups.get(source), entry)));
+        }
+    }
+
+    private Cursor firstNeeded(int source, AbandonedLog log, List<ReplayedShard> shards) {
+        return shards.stream()
+                .map(shard -> shard.start(source))
+                .filter(start -> !LaneCursors.isHandedOver(start))
+                .min(Comparator.comparingLong(Cursor::position))
+                .orElseGet(() -> log.before(lastKept(groups.get(source))));
     }
 
     /** Returns whether the slice's shard has written {@link #results} for it. */
-    private boolean apply(List<Restored<DerivedMachine>> shards, Entry entry, int lane, Decoder slice) {
+    private boolean apply(List<ReplayedShard> shards, Batch batch, int lane, Decoder slice) {
         results.clear();
-        if (slice.hasRemaining()
-                && lane < shards.size()
-                && entry.end() > shards.get(lane).header().input(0).position()) {
-            shards.get(lane).machine().apply(0, entry.stamp(), slice, results);
+        if (lane < shards.size()) {
+            shards.get(lane).offer(batch.source, batch.entry.stamp(), batch.entry.end(), slice, results);
         }
         return !results.isEmpty();
     }
 
-    private List<Restored<DerivedMachine>> statesBeforeCut() {
+    private List<ReplayedShard> shardsBeforeCut() {
         return IntStream.range(0, venue.listing().shards())
-                .mapToObj(this::stateBeforeCut)
+                .mapToObj(shard -> new ReplayedShard(wiring, shard, stateBeforeCut(shard)))
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
@@ -276,7 +236,7 @@ public final class StandbyLosses {
             for (long number : place.numbers(".snapshot").reversed()) {
                 String path = place.numbered(number, ".snapshot");
                 try {
-                    if (Stamp.micros(SnapshotFile.header(place, path).stamp()) <= cutMicros) {
+                    if (SnapshotFile.header(place, path).stamp() <= lastKept(groups.getLast())) {
                         return SnapshotFile.load(place, path, machines);
                     }
                 } catch (MalformedException | UncheckedIOException e) {
@@ -285,7 +245,7 @@ public final class StandbyLosses {
             }
         }
         Memory empty = new Memory();
-        return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(1));
+        return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(wiring.firstInputs(shard)));
     }
 
     private Folder data(String process) {

@@ -93,11 +93,6 @@ final class AilingConnection implements Connection, Connection.Listener {
     }
 
     @Override
-    public void trustPeer() {
-        socket().trustPeer();
-    }
-
-    @Override
     public void limitFrames(int maxBytes) {
         socket().limitFrames(maxBytes);
     }

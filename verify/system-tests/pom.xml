@@ -87,9 +87,7 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <forkCount>0.25C</forkCount>
-              <!-- The longest classes, of upgrades and runbooks, then start early. -->
-              <runOrder>reversealphabetical</runOrder>
+              <forkCount>0.17C</forkCount>
               <systemPropertyVariables>
                 <!-- With one dollar sign Maven would make this empty before the forks exist. -->
                 <kestrel.portLane>$${surefire.forkNumber}</kestrel.portLane>

@@ -519,11 +519,7 @@ class PlantedFaultTest {
             try {
                 return new Replayed(cut, states(cut));
             } catch (Overtaken e) {
-<<<<<<< HEAD
                 if (attempt == Audit.ATTEMPTS) {
-=======
-                if (attempt == 4) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                     throw e;
                 }
                 TestVenue.awaitRest(cluster);

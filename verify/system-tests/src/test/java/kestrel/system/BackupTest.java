@@ -212,11 +212,7 @@ class BackupTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aLedgerThatCannotBeReadFailsTheBackupInOneLine() throws IOException {
-=======
-    void aLedgerThatCannotBeReadFailsTheBackupInOneLine() {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         try (TestCluster cluster = new TestCluster(
                 files.resolve("old"),
                 "--set=segment_bytes=4096",
@@ -226,7 +222,6 @@ class BackupTest {
             while (cluster.firstLedgerFile("settlement-0") == 0 || cluster.firstLedgerFile("settlement-1") == 0) {
                 cluster.trade(500);
             }
-<<<<<<< HEAD
             // Running twins add files there, and would make the folder again. A backup would then pass over the gap.
             List<String> twins = List.of("settlement-0", "settlement-1");
             Path ledger = cluster.folder.archiveDir().resolve("ledger");
@@ -234,9 +229,6 @@ class BackupTest {
             Files.move(ledger, files.resolve("lost"));
             Files.createFile(ledger);
             cluster.handle.processes().resume(twins);
-=======
-            ClusterFolder.deleteTree(cluster.folder.archiveDir().resolve("ledger"));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
             assertThat(cluster.run("backup", to("saved")).err())
                     .contains("cannot be read")
@@ -337,6 +329,7 @@ class BackupTest {
     void theNoteOfAnUnfinishedCommandIsInThePartThatIsNotCopiedToOtherHosts() throws IOException {
         try (TestCluster cluster = new TestCluster(files.resolve("old"))) {
             cluster.succeed("up");
+            // All three, since one that was still starting would have no pid on file by which to stop it.
             for (String member : List.of("funds-3", "funds-4", "funds-5")) {
                 Files.writeString(cluster.folder.path().resolve("jvm/" + member + ".options"), "-XX:Nonsense");
             }

@@ -223,7 +223,6 @@ class EndToEndTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aQuoteSharesTheRejectionOfItsProtect() throws IOException {
         upAndFund();
 
@@ -233,9 +232,11 @@ class EndToEndTest {
         0,1,protect,3,X-USD,,,,,3,,,,60001
         0,1,quote,4,X-USD,,,,,,,,11:2,
         """))
-                .contains("1,2,rejected,off_lot,X-USD,,,,,,,,,,,,", "1,4,rejected,bad_time,X-USD,,,,,,,,,,,,");
+                .contains("1,2,rejected,off_lot,X-USD,,,,,,,,,,,,,,", "1,4,rejected,bad_time,X-USD,,,,,,,,,,,,,,");
         assertThat(succeed("orders")).hasLineCount(1);
-=======
+    }
+
+    @Test
     void stopsSurviveKillingEveryProcessAndSendWaitsForAllOfACascadeInPieces() throws IOException {
         upAndFund();
         succeed("deposit", "--file=" + file("account,asset,amount\n1,X,1000\n2,USD,10000\n3,X,1\n"), "--batch=more");
@@ -256,7 +257,6 @@ class EndToEndTest {
         assertThat(succeed("history", "--account=1", "--order=7"))
                 .containsSubsequence(",waiting,,X-USD,7,", ",10\n", ",triggered,,X-USD,1009,", ",fill,,X-USD,1009,");
         succeed("audit");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private Path upAndFund(String... options) throws IOException {

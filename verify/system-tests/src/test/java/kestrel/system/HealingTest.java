@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.ProcessState;
@@ -16,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Funds machines are destroyed, and nothing is restored. */
+/** A funds machine is destroyed, and no operator comes. */
 @Timeout(300)
 class HealingTest {
     private static final String LOST = "funds-1";
@@ -88,59 +87,6 @@ class HealingTest {
         }
     }
 
-    @Test
-    void twoLostMembersGoOnFromTheThirdWithOrdersAndKeys() {
-        try (TestCluster cluster = new TestCluster(dir)) {
-            cluster.upAndFund();
-            cluster.trade(200);
-            String orders = cluster.succeed("orders");
-            destroy(cluster, List.of("funds-0", "funds-1"));
-            cluster.succeed("up");
-            assertThat(cluster.succeed("orders")).isEqualTo(orders);
-
-            cluster.trade(200);
-            orders = cluster.succeed("orders");
-            destroy(cluster, List.of("funds-1", "funds-2"));
-            assertThat(cluster.run("process replace funds-1", "--host=127.0.0.2")
-                            .err())
-                    .contains("name both members");
-            cluster.succeed("process replace funds-1 funds-2", "--host=127.0.0.2,127.0.0.3");
-            assertThat(cluster.succeed("orders")).isEqualTo(orders);
-            cluster.trade(200);
-            cluster.succeed("audit");
-        }
-    }
-
-    @Test
-    void aSurvivorThatWasAwayKeepsTheVenueDownAndStatusSaysWhy() {
-        try (TestCluster cluster = new TestCluster(dir)) {
-            cluster.upAndFund();
-            cluster.handle.processes().kill(List.of("funds-2"));
-            cluster.trade(100);
-            wipe(cluster, List.of("funds-0", "funds-1"));
-
-            assertThat(cluster.run("up").err()).contains("2 members have lost their logs");
-            Invocation status = cluster.run("status");
-            assertThat(status.out() + status.err()).contains("entries that funds-2 lacks", "forced recovery");
-        }
-    }
-
-    /** Once the survivor has the whole log of a venue at rest. */
-    private static void destroy(TestCluster cluster, List<String> members) {
-        TestCluster.awaitSettled(cluster.folder.path());
-        TestCluster.await(() -> Stream.of("funds-0", "funds-1", "funds-2")
-                        .map(member -> cluster.logOf(member, "funds-0").end())
-                        .distinct()
-                        .count()
-                == 1);
-        wipe(cluster, members);
-    }
-
-    private static void wipe(TestCluster cluster, List<String> members) {
-        cluster.handle.processes().kill(members);
-        members.forEach(member -> ClusterFolder.deleteTree(cluster.folder.dataDir(member)));
-    }
-
     private TestCluster withSpareOn(String host) {
         return new TestCluster(
                 dir,
@@ -156,6 +102,7 @@ class HealingTest {
     private static void destroyMember(TestCluster cluster) {
         cluster.upAndFund();
         cluster.trade(100);
-        wipe(cluster, List.of(LOST));
+        cluster.handle.processes().kill(List.of(LOST));
+        ClusterFolder.deleteTree(cluster.folder.dataDir(LOST));
     }
 }

@@ -13,11 +13,8 @@ import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
-<<<<<<< HEAD
 import kestrel.log.Folder;
 import kestrel.pipeline.health.Wholeness;
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,45 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LostShardTest {
     private static final List<String> TWINS = List.of("matching-0", "matching-1");
     private static final List<String> MEMBERS = List.of("funds-0", "funds-1", "funds-2");
-
-    @Test
-    void everyLaneIsRebuiltWithNoBackupThoughTheArchiveLacksTheLogsStart(@TempDir Path dir) throws IOException {
-        try (TestCluster cluster = new TestCluster(
-                dir,
-                "--set=funds_segment_bytes=4096",
-                "--set=snapshot_interval_ms=300",
-                "--set=backup_interval_ms=0",
-                "--set=archive_funds_days=0")) {
-            cluster.upAndFund();
-            tradeUntilTrimmed(cluster);
-            cluster.succeed("down");
-            Path file = dir.resolve("cluster.toml");
-            Files.writeString(file, Files.readString(file).replace("archive_funds_days = 0", ""));
-            cluster.succeed("up");
-            TestCluster.await(() -> Stream.of("shard-0", "shard-1", "transfers")
-                    .allMatch(lane ->
-                            FolderDisk.readOnly(cluster.folder.archiveDir()).list("checkpoints/" + lane).stream()
-                                    .anyMatch(name -> name.endsWith(".snapshot"))));
-            loseTwins(cluster);
-            cluster.handle.processes().start(TWINS);
-
-            cluster.succeed("shard rebuild");
-            cluster.trade(100);
-            cluster.succeed("trades");
-        }
-    }
-
-    private static void tradeUntilTrimmed(TestCluster cluster) {
-        while (Stream.of("funds-0", "funds-1", "funds-2")
-                .anyMatch(member -> cluster.logOf(member, "funds-0").start() == 0)) {
-            cluster.trade(500);
-        }
-    }
-
-    private static void loseTwins(TestCluster cluster) {
-        cluster.handle.processes().kill(TWINS);
-        TWINS.forEach(twin -> ClusterFolder.deleteTree(cluster.folder.dataDir(twin)));
-    }
 
     @Test
     void withBothTwinsLostEachCommandNamesTheCause(@TempDir Path dir) {

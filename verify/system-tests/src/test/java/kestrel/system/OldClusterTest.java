@@ -190,7 +190,6 @@ class OldClusterTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aVenueThatTheOldArchiveNeverLearntOfIsEndedByALaterRestore() throws IOException {
         try (TestCluster old = new TestCluster(files.resolve("old"))) {
             var _ = backUp(old);
@@ -208,47 +207,10 @@ class OldClusterTest {
                 }
 
                 assertThat(vouched.run("up").err()).contains("has opened elsewhere");
-=======
-    void withNoOldArchiveTheVenueOpensOnlyOnceAnOperatorVouches() {
-        try (TestCluster old = new TestCluster(files.resolve("old"))) {
-            var _ = backUp(old);
-            old.deleteArchiveFolder();
-        }
-        try (TestCluster restored = restore("unopened", "--no-archive")) {
-            restored.succeed("up");
-            assertThat(restored.run("venue open").err()).contains("no archive of it is known", "venue end-old-cluster");
-            ClusterFolder.deleteTree(files.resolve("backup"));
-            restored.succeed("backup", "--to=" + files.resolve("backup"));
-        }
-        // Its archive can be written to, but a notice there would not reach the first cluster.
-        try (TestCluster restored = restore("again")) {
-            restored.succeed("up");
-            assertThat(restored.run("venue open").err()).contains("never opened");
-            restored.succeed("venue end-old-cluster --without-notice");
-            restored.succeed("venue open");
-        }
-    }
-
-    @Test
-    void aBackupInTheArchiveHandsTheOldClusterOnToo() {
-        try (TestCluster old = new TestCluster(files.resolve("old"))) {
-            Path notices = backUp(old);
-            try (TestCluster restored = restore("unopened")) {
-                restored.succeed("up");
-                restored.succeed("backup");
-            }
-            Invocation.in(files.resolve("again"), "restore", "--from=" + files.resolve("unopened/archive"))
-                    .output();
-            try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("again")))) {
-                restored.succeed("up");
-                restored.succeed("venue open");
-                assertThat(notices).isNotEmptyDirectory();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
         }
     }
 
-<<<<<<< HEAD
     @Test
     void aVenueOnACopyOfItsArchiveStaysDownWhileTheOriginalPassesForIt() throws IOException, InterruptedException {
         try (TestCluster old = new TestCluster(files.resolve("old"))) {
@@ -294,8 +256,6 @@ class OldClusterTest {
                 .isLessThanOrEqualTo(Files.getLastModifiedTime(folder.path().resolve("cluster.toml")));
     }
 
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** Leaves it stopped, and returns where its notices would be. */
     private Path backUp(TestCluster old) {
         old.upAndFund();

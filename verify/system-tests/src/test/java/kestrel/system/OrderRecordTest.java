@@ -117,6 +117,9 @@ class OrderRecordTest {
             Invocation expired = history(cluster, 900002);
             assertThat(expired.code()).isEqualTo(1);
             assertThat(expired.err()).contains("cannot tell whether", "does not have all requests before 20");
+        } finally {
+            // The added members are unknown to the test's cluster.
+            Invocation.in(dir.resolve("k"), "down");
         }
     }
 

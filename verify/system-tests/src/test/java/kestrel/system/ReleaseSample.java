@@ -51,18 +51,16 @@ class ReleaseSample {
     /** Holds the custodian's key. Samples from before 0.3.0 have none, and no collar. */
     static final String BANK = "bank";
 
-<<<<<<< HEAD
     /** Starts the names of the pairs whose orders are all levels of ladders. */
     static final String QUOTED = "QUOTED";
-=======
+
     /**
      * Pairs with this prefix and the numbers 1 and 2 are in an auction, whose uncross will fill a quote, trip its maker's
-     * protection and trigger a stop. Samples from before 0.6.0 have none.
+     * protection and trigger a stop. Samples from before 0.7.0 have none.
      */
     static final String AUCTIONED = "CALL";
 
     static final String QUOTER = "16";
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     /** More than one entry of a shard's log holds. */
     private static final int SWEPT_ORDERS = 4500;
@@ -322,23 +320,15 @@ class ReleaseSample {
     }
 
     private void sendOn(String pair, int round, String rows) throws IOException {
-        send("bids,asks,window_ms,value,stop_price", rows.replace("@", pair).replace("#", String.valueOf(round)));
+        send(",bids,asks,window_ms,value,stop_price", rows.replace("@", pair).replace("#", String.valueOf(round)));
     }
 
     private void send(String rows) throws IOException {
-<<<<<<< HEAD
         send(",max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms", rows);
     }
 
     private void send(String moreColumns, String rows) throws IOException {
         String header = OrderFile.COLUMNS + moreColumns + "\n";
-=======
-        send("max_spend,expires_us,self_trade,once,text_id,cancel_on_disconnect_ms", rows);
-    }
-
-    private void send(String moreColumns, String rows) throws IOException {
-        String header = OrderFile.COLUMNS + "," + moreColumns + "\n";
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Path orders = Files.writeString(work.resolve("orders.csv"), header + rows);
         run("send --file=" + orders);
         Files.delete(orders);

@@ -115,7 +115,7 @@ class ReleasedFoldersTest {
         }
     }
 
-    /** From 0.6.0 on. Its orders also have public ids. */
+    /** From 0.7.0 on. Its orders also have public ids. */
     private boolean hasMakersRecords() {
         return Files.exists(work.resolve("fees list" + ReleaseSample.EXPECTED));
     }
@@ -159,8 +159,9 @@ class ReleasedFoldersTest {
         String events = shardLogs(restored);
         for (String order : expected("orders").stream().skip(1).toList()) {
             String[] columns = order.split(",", -1);
-<<<<<<< HEAD
-            String cancelled = columns[2].startsWith(ReleaseSample.QUOTED)
+            boolean isLevel = columns[2].startsWith(ReleaseSample.QUOTED)
+                    || (columns[0].equals(ReleaseSample.QUOTER) && columns[2].startsWith(ReleaseSample.AUCTIONED));
+            String cancelled = isLevel
                     ? "account=%s .* ended=[^]]*#%s %s \\d+@%s cancelled"
                             .formatted(columns[0], columns[1], columns[3], columns[4])
                     : "done account=%s id=%s cancelled".formatted(columns[0], columns[1]);
@@ -186,14 +187,6 @@ class ReleasedFoldersTest {
             succeed("audit", restored);
         } finally {
             succeed("down", restored);
-=======
-            if (columns[0].equals(ReleaseSample.QUOTER) && columns[2].startsWith(ReleaseSample.AUCTIONED)) {
-                // A quote's levels have no records of their own.
-                continue;
-            }
-            String cancelled = "done account=" + columns[0] + " id=" + columns[1] + " cancelled";
-            assertThat(events.contains(cancelled)).as(cancelled).isTrue();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 

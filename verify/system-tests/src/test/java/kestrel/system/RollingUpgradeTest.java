@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 /** From this build to a made-up next release. */
 @Timeout(900)
 class RollingUpgradeTest {
-    static final String NEXT = "../next-release/kestrel";
+    private static final String NEXT = "../next-release/kestrel";
 
     @Test
     void aVenueGoesForwardAndBackAndFinalizesWithKillsAtEachStep() {

@@ -10,13 +10,9 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-<<<<<<< HEAD
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-=======
-import java.nio.file.StandardCopyOption;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -382,7 +378,6 @@ class StandbyTest {
     }
 
     @Test
-<<<<<<< HEAD
     void noBackupFromBeforeTheStandbyOpensBesideItOnceItIsPromoted() {
         try (TestCluster first = new TestCluster(files.resolve("first"))) {
             first.upAndFund();
@@ -426,43 +421,16 @@ class StandbyTest {
                                 .map(ProcessSpec::name)
                                 .toList());
                 TestCluster.await(() -> first.succeed("standby status").contains("none of its gateways runs"));
-=======
-    void theSecretChangesWhileTheStandbyFollows() throws IOException {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
-            first.succeed("up");
-            try (TestCluster second = addStandby(first, files.resolve("second"))) {
-                first.succeed("secret add");
-                TestCluster.await(() ->
-                        first.run("secret retire").err().contains("standby/funds-0,standby/funds-1,standby/funds-2"));
-
-                Files.copy(
-                        files.resolve("first/credentials/cluster.toml"),
-                        files.resolve("second/credentials/followed-secret.toml"),
-                        StandardCopyOption.REPLACE_EXISTING);
-                TestCluster.await(() -> first.run("secret retire").out().contains("refuses the old secret"));
-                second.succeed("secret add");
-                TestCluster.await(() -> second.run("secret retire").out().contains("refuses the old secret"));
-
-                // The links are then all new, and a deposit is confirmed only once the standby has it.
-                first.succeed("down");
-                first.upAndFund();
-                awaitReady(second);
-                second.succeed("standby promote");
-                second.trade(50);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
         }
     }
 
-<<<<<<< HEAD
     private void awaitVerdict() {
         Disk told = new FolderDisk(files.resolve(witness));
         TestCluster.await(
                 () -> told.list(told.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
     }
 
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private TestCluster addStandby(TestCluster live, Path out) {
         init(live, out).output();
         TestCluster standby = new TestCluster(ClusterFolder.open(out));

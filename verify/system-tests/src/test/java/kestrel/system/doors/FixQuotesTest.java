@@ -49,7 +49,7 @@ class FixQuotesTest extends FixStory {
 
     @Test
     void aQuoteStartsTheTimerThatPullsItOnDisconnect() throws Exception {
-        FixPeer guarded = peer(annKey, "ANN2", "KESTREL").logOn(0, "|9001=5000");
+        FixPeer guarded = peer(annKey, "ANN2", "KESTREL").logOn(0, "|9001=2000");
         answers(guarded.send(quote(1, "10")), 2);
         guarded.close();
 

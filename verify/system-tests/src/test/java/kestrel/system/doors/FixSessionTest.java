@@ -161,7 +161,7 @@ class FixSessionTest extends FixStory {
     @Test
     void aRefusedLogonLeavesTheSessionAndItsTimerAsTheyWere() throws Exception {
         Credential wide = venue.folder().operator();
-        String terms = "|9001=5000|9002=" + annAccount;
+        String terms = "|9001=1000|9002=" + annAccount;
         FixPeer first = peer(wide, "MAKER", "KESTREL").logOn(0, terms);
         first.send(buy("a", "1", "10")).expect("34=2|150=0");
         FixPeer second = peer(wide, "MAKER", "KESTREL");
@@ -175,14 +175,14 @@ class FixSessionTest extends FixStory {
             assertThat(second.tryLogOn(gateway, terms + "|141=Y|789=2").get(58)).startsWith("NextExpectedMsgSeqNum");
         }
         first.send(buy("b", "1", "10")).expect("34=3|150=0|11=b");
-        Thread.sleep(7500);
+        Thread.sleep(1500);
         first.expectNothing();
         assertThat(annsOrders()).hasSize(2);
     }
 
     @Test
     void aSilentClientGetsHeartbeatsThenATestRequestThenALogout() throws IOException {
-        FixPeer quiet = peer(annKey, "QUIET", "KESTREL").logOn(0, "|108=4");
+        FixPeer quiet = peer(annKey, "QUIET", "KESTREL").logOn(0, "|108=1");
         StringBuilder types = new StringBuilder();
         for (Map<Integer, String> message = quiet.next(); !message.isEmpty(); message = quiet.next()) {
             types.append(message.get(35));

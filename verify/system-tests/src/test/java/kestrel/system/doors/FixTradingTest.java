@@ -220,10 +220,10 @@ class FixTradingTest extends FixStory {
     @Test
     void ordersOutliveAQuickMoveToTheOtherGatewayButNotAnAbsence() throws Exception {
         ann.logOut();
-        ann.logOn(0, "|9001=6000").send(buy("a", "1", "10")).expect("150=0");
+        ann.logOn(0, "|9001=3000").send(buy("a", "1", "10")).expect("150=0");
         ann.logOut();
-        ann.logOn(1, "|9001=6000");
-        Thread.sleep(8000);
+        ann.logOn(1, "|9001=3000");
+        Thread.sleep(4000);
         assertThat(annsOrders()).hasSize(1);
 
         ann.close();
@@ -234,7 +234,7 @@ class FixTradingTest extends FixStory {
     @Test
     void theTimerFiresAlthoughItsGatewayIsDead() throws Exception {
         ann.logOut();
-        ann.logOn(0, "|9001=5000").send(buy("a", "1", "10")).expect("150=0");
+        ann.logOn(0, "|9001=2000").send(buy("a", "1", "10")).expect("150=0");
         venue.cluster().processes().kill(List.of("gateway-0"));
         TestVenue.await(() -> annsOrders().isEmpty());
         venue.cluster().up(TestVenue.PATIENCE);

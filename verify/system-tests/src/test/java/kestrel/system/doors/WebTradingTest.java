@@ -109,26 +109,10 @@ class WebTradingTest {
         web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
         web.post("/v1/cancels", amend(6, 5, "")).is(200, "{'event':'accepted'}");
 
-<<<<<<< HEAD
         post(maker, 5, "sell", "10", "5", pair, "").is(422, "{'error':'overtaken'}");
         post(maker, 3, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
         post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
         post(maker, 1, "sell", "10", "5", pair, "").is(422, "{'error':'not_received','repeated':true}");
-=======
-        post(maker, 1, "sell", "10", "5", pair, "").is(422, "{'error':'overtaken'}");
-        post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'overtaken','repeated':true}");
-        post(maker, 3, "sell", "10", "5", pair, "").is(200, "{'event':'accepted'}");
-    }
-
-    @Test
-    void aRetryNeverActsWhetherOrNotItsOrderWasCancelled() {
-        web.post("/v1/cancels", amend(2, 1, "")).is(200, "{'event':'accepted'}");
-
-        for (int id : List.of(1, 3)) {
-            post(maker, id, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
-            post(maker, id, "sell", "10", "5", pair, "").is(422, "{'error':'not_received','repeated':true}");
-        }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");
     }
 
@@ -438,7 +422,7 @@ class WebTradingTest {
     void ordersAreCancelledWhenTheirClientsGatewayDies() throws InterruptedException {
         Socket doomed = other.stream("accounts=none&session=quotes");
         post(maker, 1, "sell", "10", "1", pair, "").is(200, "{}");
-        doomed.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':5000}");
+        doomed.send("{'op':'cancel_on_disconnect','account':" + maker + ",'timeout_ms':2000}");
         assertHas(doomed.next("reply"), "{'op':'cancel_on_disconnect'}");
         Socket watcher = web.stream("accounts=" + maker);
         venue.cluster().processes().kill(List.of("gateway-1"));

@@ -104,7 +104,7 @@ class WithdrawnTrustTest {
                                         + report.reasonText());
                             }
                         })) {
-            client.cancelOnDisconnect(account, 1, Duration.ofSeconds(5));
+            client.cancelOnDisconnect(account, 1, Duration.ofSeconds(2));
             client.send(buy(account, 1, pair), 0);
             assertThat(answers.take()).startsWith("1 accepted");
             network.flow.acquire();

@@ -208,7 +208,6 @@ final class Queries {
                 });
     }
 
-<<<<<<< HEAD
     /** An account that is moving belongs to a partition that is not listed yet, and that cancels nothing until it is. */
     private CompletableFuture<Venue> afterOwnerHas(long account, Venue venue) {
         int owner = venue.ownership().partitionOf(account);
@@ -218,7 +217,8 @@ final class Queries {
         return owner == 0
                 ? CompletableFuture.completedFuture(venue)
                 : venue(owner, venue.version()).thenApply(_ -> venue);
-=======
+    }
+
     /** Whatever an absent partition sends the shards later comes after what they have passed by now. */
     private CompletableFuture<?> obeys(int partition, long version, boolean isNeeded) {
         if (isNeeded) {
@@ -228,7 +228,6 @@ final class Queries {
                 .thenCompose(answered -> answered
                         ? CompletableFuture.completedFuture(true)
                         : progress(first -> first == 0).thenApply(_ -> true));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** A partition answers no read of the two accounts until it has applied its part. */

@@ -2,10 +2,7 @@ package kestrel.client;
 
 import java.util.concurrent.CompletableFuture;
 import kestrel.protocol.Decoder;
-<<<<<<< HEAD
 import kestrel.protocol.Encoder;
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.funds.TapeCall;
 import kestrel.protocol.funds.TapeReply;
 
@@ -69,7 +66,6 @@ public final class RemoteTape {
         return new RemoteTape(others, partition, name, writer, pass, opened);
     }
 
-<<<<<<< HEAD
     /** Whether it holds only the number of the partition that has the real one. */
     public boolean isSignpost() {
         return opened.end() == TapeCall.SIGNPOST_BYTES;
@@ -97,25 +93,10 @@ public final class RemoteTape {
     private RemoteTape inheriting(boolean mayHavePredecessor) {
         signpostMayHavePredecessor = mayHavePredecessor;
         return this;
-=======
-    /** Whether any writer has ever taken it. */
-    public boolean exists() {
-        return opened.generation() != 0;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public int partition() {
         return partition;
-    }
-
-    /** Whether, by what this partition has been told, another may have the tape. */
-    public boolean mayBeIn(int other) {
-        return (opened.elsewhere() >>> other & 1) != 0;
-    }
-
-    /** Tells another partition that this one has the tape. */
-    public CompletableFuture<?> noteIn(int other, long presentPass) {
-        return calls.make(other, id -> new TapeCall.Locate(id, name, presentPass, partition), TapeReply.Located.class);
     }
 
     TapeCondition newCondition() {

@@ -176,14 +176,9 @@ final class Picture {
     private void writeProcess(ProcessSpec process, Json out) {
         String name = process.name();
         Vitals vitals = vitalsOf(name);
-<<<<<<< HEAD
         beginProcess(process, out);
-        out.text("address", process.address().toString()).number("partition", process.partition());
-=======
-        out.object().text("name", name).word("role", process.role()).word("state", stateOf(name));
         out.text("address", process.address().toString())
                 .number("partition", process.keepsOrderLog() ? -1 : process.partition());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         Address http = process.endpoints().http();
         if (http != null) {
             out.text("console", urls.apply(http));

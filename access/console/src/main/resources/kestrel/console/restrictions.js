@@ -5,13 +5,9 @@ import {count, plural} from './format.js';
 const MOST_NAMED = 30;
 const MOST_SINGLE_CHANGES = 3;
 
-<<<<<<< HEAD
 export const PAIR_WORDS = {
-  open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted', unknown: 'out of sight, and may be paused',
+  open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted', delisted: 'delisted', unknown: 'out of sight, and may be paused',
 };
-=======
-export const PAIR_WORDS = {open: 'open', auction: 'in an auction', post_only: 'post-only', cancel_only: 'cancel-only', halted: 'halted', delisted: 'delisted'};
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
 export const pairsIn = (state, wanted) => state.pairs.filter(pair => pair.state === wanted).map(pair => pair.name);
 

@@ -186,11 +186,11 @@ final class Execution {
         return record;
     }
 
-    void write(Encoder out, Baseline baseline, long madeMillis) {
+    void write(Encoder out, long madeMillis) {
         out.u8(timeMicros == 0 ? type : type | TIMED)
                 .u8(firstTrade == 0 ? status : status | TRADED)
                 .varint(account)
-                .varint(orderId ^ baseline.id)
+                .varint(orderId)
                 .varint(pair)
                 .varint(pairSeq)
                 .u8(side.ordinal() | HAS_PUBLIC_ID | (keptPublicId == 0 ? 0 : KEPT_PLACE));
@@ -206,10 +206,8 @@ final class Execution {
         if (firstTrade != 0) {
             out.varint(firstTrade);
         }
-        baseline.writeName(order.label(), orderId, out);
-        order.writeAmounts(out);
-        baseline.writeName(origClOrdId, orderId, out);
-        baseline.writeName(reason, orderId, out);
+        order.write(out);
+        out.text(origClOrdId).text(reason);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> writeTrade(out);
@@ -225,13 +223,13 @@ final class Execution {
         var _ = rebate == 0 ? out.flag(maker) : out.u8(REBATED).varint(rebate);
     }
 
-    void read(Decoder in, Baseline baseline, long madeMillis) {
+    void read(Decoder in, long madeMillis) {
         int stored = in.u8();
         type = (char) (stored & ~TIMED);
         int storedStatus = in.u8();
         status = (char) (storedStatus & ~TRADED);
         account = in.varint();
-        orderId = in.varint() ^ baseline.id;
+        orderId = in.varint();
         pair = in.count();
         pairSeq = in.varint();
         int storedSide = in.u8();
@@ -241,9 +239,9 @@ final class Execution {
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
-        order = OrderState.readAfter(baseline.readName(orderId, in), in);
-        origClOrdId = baseline.readName(orderId, in);
-        reason = baseline.readName(orderId, in);
+        order = OrderState.read(in);
+        origClOrdId = in.text();
+        reason = in.text();
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {

@@ -2,7 +2,6 @@ package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
 
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageStore {
     private static final long NOWHERE = Long.MAX_VALUE;
-    private static final int BASELINE_BYTES = 4 << 10;
     private static final int LEAST_RESTATED_BYTES = 2 << 10;
 
     /** The first had no stamps, labels or state of the table. The second had no history, sent orders or events' times.
@@ -52,7 +50,7 @@ final class MessageStore {
     final Tape tape;
     final OrderTable orders;
     final SentOrders sent;
-    final Aliases names;
+    final PassingNames names;
     final MassScopes scopes;
     final QuotedPairs quoted;
     final EarlierRejects earlierRejects = new EarlierRejects();
@@ -98,10 +96,6 @@ final class MessageStore {
     private int loadedVersion = FORMAT_VERSION;
     private boolean changed;
 
-    // Of the latest order that was reported as new.
-    private long recentId;
-    private String recentName = "";
-
     // Of a gradual restatement: the next row, or NONE if none is under way, and what the rows have taken so far.
     private int rowToRestate = NONE;
     private long restatedRowBytes;
@@ -112,10 +106,10 @@ final class MessageStore {
         this.context = context;
         this.tape = tape;
         sent = new SentOrders(tape);
+        names = new PassingNames(tape, this::nextSeq);
         scopes = new MassScopes(tape);
         quoted = new QuotedPairs(tape);
-        orders = new OrderTable(tape, sent, this::nextSeq, trades, salt);
-        names = orders.aliases;
+        orders = new OrderTable(tape, sent, names, trades, salt);
         messages = new StoredMessages(tape);
         recorded = new ReportCursor(context.markets().listing().shards());
         reportsFrom = new long[recorded.shards()];
@@ -125,9 +119,9 @@ final class MessageStore {
             long at = position;
             position = tape.read(at, in);
             if (tape.kindAt(at).isMessage()) {
-                onMessage(tape.kindAt(at), tape.readSeq(in), position - at);
+                onMessage(tape.kindAt(at), in.varint(), position - at);
                 if (trades && tape.kindAt(at) == TapeRecord.EXECUTION) {
-                    report.read(in, tape.baselineRead(), tape.readMillis(in));
+                    report.read(in, in.varint());
                     ended.note(report);
                 }
             } else {
@@ -396,21 +390,16 @@ final class MessageStore {
     }
 
     void send(PlainMessage message) {
-        long nowMillis = nowMillis();
-        long position = renewBaseline(nowMillis);
-        message.write(beginMessage(message.kind(), nowMillis));
+        long position = tape.end();
+        message.write(beginMessage(message.kind(), nowMillis()));
         finishMessage(message.kind(), nextSeq++, position);
     }
 
     /** Returns the position for {@link #markWorking}. */
     long send(Execution execution) {
-        if (execution.type == ExecTypeValues.New) {
-            recentId = execution.orderId;
-            recentName = execution.order.label();
-        }
+        long position = tape.end();
         long nowMillis = nowMillis();
-        long position = renewBaseline(nowMillis);
-        execution.write(beginMessage(TapeRecord.EXECUTION, nowMillis), tape.baseline(), nowMillis);
+        execution.write(beginMessage(TapeRecord.EXECUTION, nowMillis), nowMillis);
         finishMessage(TapeRecord.EXECUTION, nextSeq++, position);
         return tape.end() - 1;
     }
@@ -505,11 +494,8 @@ final class MessageStore {
     }
 
     private void write(StoredMessages.Copy message, long seq) {
-        if (!message.baseline().equals(tape.baseline())) {
-            tape.setBaseline(message.baseline());
-        }
         long position = tape.end();
-        tape.begin(message.kind()).varint(seq ^ tape.baseline().seq).raw(message.rest());
+        tape.begin(message.kind()).varint(seq).raw(message.rest());
         finishMessage(message.kind(), seq, position);
     }
 
@@ -531,15 +517,7 @@ final class MessageStore {
 
     private Encoder beginMessage(TapeRecord kind, long nowMillis) {
         context.wake();
-        return tape.begin(kind).varint(nextSeq ^ tape.baseline().seq).varint(nowMillis ^ tape.baseline().millis);
-    }
-
-    /** Returns where the next record starts. */
-    private long renewBaseline(long nowMillis) {
-        if (tape.bytesSinceBaseline() > BASELINE_BYTES) {
-            tape.setBaseline(new Baseline(nextSeq, nowMillis, recentId, recentName));
-        }
-        return tape.end();
+        return tape.begin(kind).varint(nextSeq).varint(nowMillis);
     }
 
     /** The block's own record of progress completes it. */
@@ -555,13 +533,13 @@ final class MessageStore {
         accounts.write(out);
         out.varint(history).varint(upgradeSeq).i32(firstOrigin);
         tape.finish();
-        tape.setBaseline(tape.baseline());
         senders.forEach(sender -> logNumber(TapeRecord.SENDER, sender));
         answered.forEach(seq -> logNumber(TapeRecord.ANSWERED, seq));
         if (kind == TapeRecord.RESTATEMENT) {
             orders.restate(1, Long.MAX_VALUE);
         }
         sent.restate();
+        names.restate();
         scopes.restate();
         quoted.restate();
         delivery.restate(tape);
@@ -635,7 +613,6 @@ final class MessageStore {
             }
             // Earlier formats had a count of splits above the partition.
             case SENDER -> addSender(in.varint() % sender(Stamp.MAX_PARTITIONS, 0));
-            case BASELINE -> tape.onBaseline(position, Baseline.read(in));
             case ROWS_RESTATED -> messages.onRowsRestated(in.varint());
             case ANSWERED -> answered.add(in.varint());
             case DELIVERY -> delivery.load(in);
@@ -648,6 +625,7 @@ final class MessageStore {
 
     private void loadSmallTables(TapeRecord kind, Decoder in) {
         sent.load(kind, in);
+        names.load(kind, in);
         scopes.load(kind, in);
         quoted.load(kind, in);
         earlierRejects.load(kind, in);

@@ -334,7 +334,7 @@ final class OrderEntry {
 
     /** Funds forgets a replace's ClOrdID in time, although its order still goes by it. */
     private boolean reusesName(Ticket ticket) {
-        return store.names.isCurrent(ticket.account, ticket.id)
+        return store.orders.isAlias(ticket.account, ticket.id)
                 && !((ticket.possDup || ticket.possResend)
                         && ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)
                         && store.orders.resolve(ticket.account, ticket.id) == ticket.target);

@@ -2,6 +2,7 @@ package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +33,7 @@ import kestrel.state.RecordTable;
  * <ul>
  *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it trades, or
  *       because it has fills, which may be reversed;
+ *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
  *
@@ -69,9 +70,6 @@ final class OrderTable {
 
     private static final int FIELDS = 9;
 
-    /** Its label's length (high half) and slot among the {@link #labels}. It is not stored. */
-    private static final int LABEL = FIELDS;
-
     /** A label's characters, eight to a field. */
     private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
 
@@ -95,7 +93,7 @@ final class OrderTable {
 
     private final Tape tape;
     private final SentOrders sent;
-    final Aliases aliases;
+    private final PassingNames names;
     private final boolean hasAliases;
     private final RecordTable rows;
     /** Of the orders whose label is not their own number. */
@@ -104,22 +102,17 @@ final class OrderTable {
     /** The rows that have been written since a gap last hid their orders' events. Not on the tape. */
     private final BitSet current = new BitSet();
 
-    private final byte[] text = new byte[RequestOptions.MAX_LABEL_CHARS];
     private int orders;
     private int twins;
 
-    // A name is mostly asked about several times in a row.
-    private String lastHashed = "";
-    private long lastHash = Ids.hash("");
-
-    OrderTable(Tape tape, SentOrders sent, LongSupplier nextSeq, boolean hasAliases, long salt) {
+    OrderTable(Tape tape, SentOrders sent, PassingNames names, boolean hasAliases, long salt) {
+        this.names = names;
         this.hasAliases = hasAliases;
         this.sent = sent;
         this.tape = tape;
         Memory memory = new Memory();
-        rows = memory.newTable(LABEL + 1);
+        rows = memory.newTable(FIELDS);
         labels = memory.newTable(LABEL_FIELDS);
-        aliases = new Aliases(tape, nextSeq, memory);
         memory.salt(salt);
     }
 
@@ -159,7 +152,7 @@ final class OrderTable {
 
     /** About the most that a restatement takes. */
     long tapeBytes() {
-        return ((long) rows.size() + aliases.current()) * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
+        return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
     }
 
     /** The row of an order, or {@code NONE}. */
@@ -184,30 +177,24 @@ final class OrderTable {
         if (number > 0) {
             return number;
         }
-        if (!clOrdId.equals(lastHashed)) {
-            lastHashed = clOrdId;
-            lastHash = Ids.hash(clOrdId);
-        }
-        long wide = lastHash;
-        return rows.find(account, wide) == NONE && aliases.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
+        long wide = Ids.hash(clOrdId);
+        return rows.find(account, wide) == NONE && names.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
     }
 
     /** The id of the order that a client means by this one. */
     long resolve(long account, long id) {
-        long order = aliases.orderOf(account, id);
-        return order == 0 || rows.find(account, id) != NONE ? id : order;
+        int row = rows.find(account, id);
+        long order = row == NONE ? names.orderOf(account, id) : rows.get(row, ORDER);
+        return order == 0 ? id : order;
     }
 
     /** The same for a ClOrdID. One that only shares its hash with an order's name gets an id that no order has. */
     long named(long account, String clOrdId) {
         long id = idOf(account, clOrdId);
         long order = resolve(account, id);
-        if (Ids.numberOf(clOrdId) > 0) {
-            return order;
-        }
         int row = find(account, order);
         String name = row == NONE ? sent.labelOf(account, order) : label(row);
-        if (name == null || name.equals(clOrdId)) {
+        if (name == null || name.equals(clOrdId) || Ids.numberOf(clOrdId) > 0) {
             return order;
         }
         boolean isAnothers = (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0)
@@ -216,9 +203,14 @@ final class OrderTable {
         return isAnothers ? Ids.hash(clOrdId) : order;
     }
 
+    boolean isAlias(long account, long id) {
+        int row = rows.find(account, id);
+        return row != NONE && !isOrder(row);
+    }
+
     /** Whether an order that is open, or on its way, goes by this id. */
     boolean isInUse(long account, long id) {
-        return rows.find(account, id) != NONE || aliases.isCurrent(account, id) || sent.labelOf(account, id) != null;
+        return rows.find(account, id) != NONE || sent.labelOf(account, id) != null;
     }
 
     /** Whether the order can go by this label. Another API may give it one that the session has for another order. */
@@ -347,7 +339,7 @@ final class OrderTable {
             firstName = checkOf(oldLabel);
         }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
-        int row = put(old != NONE ? old : rows.find(account, key), account, key, id);
+        int row = put(account, key, id);
         current.set(row);
         rows.set(row, MARKET, (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0));
         rows.set(row, PRICE, state.price());
@@ -357,8 +349,8 @@ final class OrderTable {
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
         rows.set(row, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
-        putLabel(row, state.label());
-        log(row, state.label());
+        putLabel(account, key, state.label());
+        log(row);
         if (renamed) {
             retireAlias(account, oldLabel, id);
             putAlias(account, state.label(), id);
@@ -381,38 +373,56 @@ final class OrderTable {
                 .mapToObj(this::orderOf)
                 .filter(hasEnded)
                 .collect(Collectors.toSet());
-        aliases.retireAll((order, _) -> ended.contains(order));
-        slots().filter(row -> ended.contains(orderOf(row))).forEach(this::remove);
+        slots().filter(row -> ended.contains(orderOf(row))).forEach(row -> {
+            if (isOrder(row)) {
+                remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER));
+            } else {
+                retire(row);
+            }
+        });
     }
 
     /** Does nothing if the label's id is in use. */
     void putAlias(long account, String label, long order) {
         long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
-        if (id != order && rows.find(account, id) == NONE && !aliases.isCurrent(account, id)) {
-            aliases.makeCurrent(account, id, order);
+        if (id != order && rows.find(account, id) == NONE) {
+            log(put(account, id, order));
+            names.remove(account, id);
         }
     }
 
     /** Earlier releases made an alias as a replace was sent, and could leave it behind. */
     void retireStrayAliases() {
-        aliases.retireAll((order, id) -> {
-            int row = find(order.account, order.order);
-            return row == NONE || idOf(order.account, nameOf(row)) != id;
+        slots().filter(row -> rows.keyB(row) != GUARD && !isOrder(row)).forEach(alias -> {
+            long account = rows.keyA(alias);
+            int order = find(account, rows.get(alias, ORDER));
+            if (order == NONE || idOf(account, nameOf(order)) != rows.keyB(alias)) {
+                retire(alias);
+            }
         });
     }
 
     private void retireAlias(long account, String label, long order) {
-        long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
-        if (id != order && aliases.isCurrent(account, id) && aliases.orderOf(account, id) == order) {
-            aliases.retire(account, id, order);
+        int row = hasAliases && !label.isEmpty() ? rows.find(account, idOf(account, label)) : NONE;
+        if (row != NONE && !isOrder(row) && rows.get(row, ORDER) == order) {
+            retire(row);
         }
     }
 
-    private void remove(int row) {
-        if (row != NONE) {
-            tape.begin(TapeRecord.ROW_GONE).varint(rows.keyA(row)).varint(rows.keyB(row) ^ tape.baseline().id);
-            tape.finish();
+    private void retire(int alias) {
+        Id order = orderOf(alias);
+        long id = rows.keyB(alias);
+        remove(order.account, id, order.order);
+        names.retire(order.account, id, order.order);
+    }
+
+    /** Removes the row of that id, if it is the order's own or one of its aliases. */
+    private void remove(long account, long id, long order) {
+        int row = rows.find(account, id);
+        if (row != NONE && rows.get(row, ORDER) == order) {
             drop(row);
+            tape.begin(TapeRecord.ROW_GONE).varint(account).varint(id);
+            tape.finish();
         }
     }
 
@@ -420,16 +430,17 @@ final class OrderTable {
     void removeOrder(long account, long id, int pair) {
         int row = find(account, id, pair);
         if (row != NONE) {
+            long key = rows.keyB(row);
             retireAlias(account, label(row), id);
-            remove(row);
+            remove(account, key, id);
         }
     }
 
     void setGuarded(long account, boolean guarded) {
         if (guarded) {
-            log(put(rows.find(account, GUARD), account, GUARD, GUARD), "");
+            log(put(account, GUARD, GUARD));
         } else {
-            remove(rows.find(account, GUARD));
+            remove(account, GUARD, GUARD);
         }
     }
 
@@ -447,70 +458,46 @@ final class OrderTable {
     void retain(List<OpenOrder> open, LongPredicate accounts) {
         Set<Id> kept = new HashSet<>();
         open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
-        aliases.retireAll((order, _) -> !accounts.test(order.account) && !kept.contains(order));
         slots().filter(row -> rows.keyB(row) != GUARD && !accounts.test(rows.keyA(row)) && !kept.contains(orderOf(row)))
                 .forEach(this::drop);
     }
 
-    /** Writes rows and aliases again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
+    /** Writes rows again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
     int restate(int firstRow, long bytes) {
         long start = tape.end();
-        int limit = Math.max(rows.slotLimit(), aliases.rows.slotLimit());
         int row = firstRow;
-        for (; row < limit && tape.end() - start < bytes; row++) {
+        for (; row < rows.slotLimit() && tape.end() - start < bytes; row++) {
             if (rows.inUse(row)) {
-                log(row, label(row));
-            }
-            if (aliases.rows.inUse(row)) {
-                aliases.log(row);
+                log(row);
             }
         }
-        return row < limit ? row : NONE;
+        return row < rows.slotLimit() ? row : NONE;
     }
 
     /** Takes a record of the tape as it is loaded. */
     void load(TapeRecord kind, Decoder in, int format) {
-        switch (kind) {
-            case RESTATEMENT -> {
-                slots().forEach(this::drop);
-                aliases.clear();
+        if (kind == TapeRecord.RESTATEMENT) {
+            slots().forEach(this::drop);
+        } else if (kind == TapeRecord.ROW) {
+            long account = in.varint();
+            long id = in.varint();
+            int row = put(account, id, id ^ in.varint());
+            for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
+                rows.set(row, field, in.varint());
             }
-            case NAME -> aliases.load(in);
-            case ROW -> loadRow(in, format);
-            case ROW_GONE -> loadEnd(in.varint(), in.varint() ^ tape.baselineRead().id);
-            default -> {}
+            putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+        } else if (kind == TapeRecord.ROW_GONE) {
+            drop(rows.find(in.varint(), in.varint()));
         }
     }
 
-    private void loadRow(Decoder in, int format) {
-        long account = in.varint();
-        long id = in.varint() ^ tape.baselineRead().id;
-        long order = id ^ in.varint();
-        if (id > 0 && order != id) {
-            aliases.loadRow(account, id, order);
-            return;
-        }
-        int row = put(rows.find(account, id), account, id, order);
-        for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
-            rows.set(row, field, in.varint());
-        }
-        putLabel(row, in.hasRemaining() ? tape.baselineRead().readName(0, in) : "");
-    }
-
-    private void loadEnd(long account, long id) {
-        if (rows.find(account, id) == NONE && aliases.isCurrent(account, id)) {
-            aliases.drop(aliases.rows.find(account, id));
-        }
+    private int put(long account, long id, long order) {
         drop(rows.find(account, id));
-    }
-
-    /** {@code old} is the row that has the key, if any. */
-    private int put(int old, long account, long id, long order) {
-        int row = old != NONE ? old : rows.insert(account, id);
+        int row = rows.insert(account, id);
         rows.set(row, ORDER, order);
-        if (id != GUARD) {
-            orders += old == NONE ? 1 : 0;
-            twins += old == NONE && id < 0 ? 1 : 0;
+        if (isOrder(row)) {
+            orders++;
+            twins += id < 0 ? 1 : 0;
             sent.onRowWritten(account, order);
         }
         return row;
@@ -520,7 +507,10 @@ final class OrderTable {
         if (row != NONE) {
             orders -= isOrder(row) ? 1 : 0;
             twins -= rows.keyB(row) < 0 ? 1 : 0;
-            putLabel(row, "");
+            int label = labelRow(row);
+            if (label != NONE) {
+                labels.remove(label);
+            }
             rows.remove(row);
         }
     }
@@ -529,32 +519,37 @@ final class OrderTable {
         return new Id(rows.keyA(row), rows.get(row, ORDER));
     }
 
-    private void putLabel(int row, String label) {
-        int slot = (int) rows.get(row, LABEL);
-        if (!label.isEmpty() && Ids.numberOf(label) != rows.keyB(row)) {
-            slot = slot != NONE ? slot : labels.insert(row, 0);
-            Arrays.fill(text, Bytes.putAscii(text, 0, label), text.length, (byte) 0);
+    private int labelRow(int row) {
+        return labels.size() == 0 ? NONE : labels.find(rows.keyA(row), rows.keyB(row));
+    }
+
+    private void putLabel(long account, long id, String label) {
+        if (!label.isEmpty() && Ids.numberOf(label) != id) {
+            int row = labels.insert(account, id);
+            byte[] bytes = Arrays.copyOf(label.getBytes(StandardCharsets.US_ASCII), RequestOptions.MAX_LABEL_CHARS);
             for (int field = 0; field < LABEL_FIELDS; field++) {
-                labels.set(slot, field, Bytes.getLong(text, field * Long.BYTES));
+                labels.set(row, field, Bytes.getLong(bytes, field * Long.BYTES));
             }
-            rows.set(row, LABEL, (long) label.length() << Integer.SIZE | slot);
-        } else if (slot != NONE) {
-            labels.remove(slot);
-            rows.set(row, LABEL, NONE);
         }
     }
 
     private String label(int row) {
-        long label = rows.get(row, LABEL);
-        int length = (int) (label >> Integer.SIZE);
-        for (int at = 0; at < length; at += Long.BYTES) {
-            Bytes.putLong(text, at, labels.get((int) label, at / Long.BYTES));
+        int label = labelRow(row);
+        if (label == NONE) {
+            return "";
         }
-        return length == 0 ? "" : Bytes.getAscii(text, 0, length);
+        byte[] bytes = new byte[RequestOptions.MAX_LABEL_CHARS];
+        int length = 0;
+        for (int field = 0; field < LABEL_FIELDS; field++) {
+            for (long chars = labels.get(label, field); chars != 0; chars >>>= Byte.SIZE) {
+                bytes[length++] = (byte) chars;
+            }
+        }
+        return new String(bytes, 0, length, StandardCharsets.US_ASCII);
     }
 
     private boolean isOrder(int row) {
-        return row != NONE && rows.keyB(row) != GUARD;
+        return row != NONE && rows.keyB(row) != GUARD && (rows.get(row, ORDER) == rows.keyB(row) || rows.keyB(row) < 0);
     }
 
     private boolean isOn(int row, int pair) {
@@ -570,14 +565,15 @@ final class OrderTable {
         return (id + pair * TWIN_STEP) | Long.MIN_VALUE;
     }
 
-    private void log(int row, String label) {
-        Encoder out = tape.begin(TapeRecord.ROW).varint(rows.keyA(row)).varint(rows.keyB(row) ^ tape.baseline().id);
+    private void log(int row) {
+        Encoder out = tape.begin(TapeRecord.ROW).varint(rows.keyA(row)).varint(rows.keyB(row));
         out.varint(rows.keyB(row) ^ rows.get(row, ORDER));
         for (int field = ORDER + 1; field < FIELDS; field++) {
             out.varint(rows.get(row, field));
         }
-        if (rows.get(row, LABEL) != NONE) {
-            tape.baseline().writeName(label, 0, out);
+        String label = label(row);
+        if (!label.isEmpty()) {
+            out.text(label);
         }
         tape.finish();
     }

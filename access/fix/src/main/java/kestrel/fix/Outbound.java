@@ -61,7 +61,7 @@ final class Outbound {
         position = tape.start();
         for (long next; position < tape.end(); position = next) {
             next = tape.read(position, in);
-            if (tape.kindAt(position).isMessage() && tape.readSeq(in) >= nextSeq) {
+            if (tape.kindAt(position).isMessage() && in.varint() >= nextSeq) {
                 return;
             }
         }
@@ -127,7 +127,7 @@ final class Outbound {
         TapeRecord kind = tape.kindAt(position);
         position = tape.read(position, record);
         if (kind.isMessage()) {
-            sentSeq = tape.readSeq(record);
+            sentSeq = record.varint();
             nextSeq = sentSeq + 1;
             delivery.onSent(sentSeq);
             render(kind, sentSeq, false, out, nowMillis);
@@ -146,7 +146,7 @@ final class Outbound {
         }
         TapeRecord kind = tape.kindAt(resendPosition);
         resendPosition = tape.read(resendPosition, record);
-        long seq = kind.isMessage() && kind != TapeRecord.SESSION_MESSAGE ? tape.readSeq(record) : 0;
+        long seq = kind.isMessage() && kind != TapeRecord.SESSION_MESSAGE ? record.varint() : 0;
         if (seq >= owedSeq) {
             fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
             if (isResending()) {
@@ -168,7 +168,7 @@ final class Outbound {
     }
 
     private void render(TapeRecord kind, long seq, boolean again, ByteBuf out, long nowMillis) {
-        long madeMillis = tape.readMillis(record);
+        long madeMillis = record.varint();
         String type = kind == TapeRecord.EXECUTION ? "8" : record.text();
         Wire wire = connection.wire.begin(logon.venue(), logon.firm(), type, seq, nowMillis);
         if (again) {
@@ -176,7 +176,7 @@ final class Outbound {
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, Math.min(madeMillis, nowMillis));
         }
         if (kind == TapeRecord.EXECUTION) {
-            execution.read(record, tape.baselineRead(), madeMillis);
+            execution.read(record, madeMillis);
             execution.render(wire, context.markets(), madeMillis);
             if (logon.isDropCopy()) {
                 wire.put(FIX44Tags.CopyMsgIndicator, 'Y');

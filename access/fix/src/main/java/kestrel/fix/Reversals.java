@@ -183,10 +183,10 @@ final class Reversals {
                 continue;
             }
             in.varint();
-            long madeMillis = tape.readMillis(in);
+            long madeMillis = in.varint();
             inquiry.firstMillis = Math.min(inquiry.firstMillis, madeMillis);
             if (kind == TapeRecord.EXECUTION) {
-                execution.read(in, tape.baselineRead(), madeMillis);
+                execution.read(in, madeMillis);
                 inquiry.order.onReport(execution);
             }
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
@@ -164,26 +165,24 @@ final class SentOrders {
         if (kind == TapeRecord.RESTATEMENT) {
             clear();
         } else if (kind == TapeRecord.ORDER_SENT) {
-            OrderTable.Id id = new OrderTable.Id(in.varint(), in.varint() ^ tape.baselineRead().id);
-            String label = in.hasRemaining() ? tape.baselineRead().readName(0, in) : Long.toString(id.order());
+            OrderTable.Id id = new OrderTable.Id(in.varint(), in.varint());
+            String label = in.hasRemaining() ? RequestOptions.readLabel(in) : Long.toString(id.order());
             orders.put(id, new Sent(id, label, 0));
         } else if (kind == TapeRecord.SENT_ORDER_GONE) {
-            orders.remove(new OrderTable.Id(in.varint(), in.varint() ^ tape.baselineRead().id));
+            orders.remove(new OrderTable.Id(in.varint(), in.varint()));
         }
     }
 
     private void log(Sent sent) {
-        var out = tape.begin(TapeRecord.ORDER_SENT)
-                .varint(sent.id.account())
-                .varint(sent.id.order() ^ tape.baseline().id);
+        var out = tape.begin(TapeRecord.ORDER_SENT).varint(sent.id.account()).varint(sent.id.order());
         if (Ids.numberOf(sent.label) != sent.id.order()) {
-            tape.baseline().writeName(sent.label, 0, out);
+            out.text(sent.label);
         }
         tape.finish();
     }
 
     private void logGone(OrderTable.Id id) {
-        tape.begin(TapeRecord.SENT_ORDER_GONE).varint(id.account()).varint(id.order() ^ tape.baseline().id);
+        tape.begin(TapeRecord.SENT_ORDER_GONE).varint(id.account()).varint(id.order());
         tape.finish();
     }
 }

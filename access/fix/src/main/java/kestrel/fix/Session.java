@@ -46,8 +46,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final String TOO_SLOW = "too_slow: too many messages are unread, or a TestRequest is unanswered";
     private static final String SHORT_OF_MEMORY = "overloaded: the gateway is short of memory for unconfirmed messages";
     private static final String TAPE_AWAY =
-            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID"
-                    + " with only other partitions' accounts in tag " + Kestrel.ACCOUNTS;
+            "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
 
     /** A Logon sits out a failover of its tape's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
@@ -87,12 +86,7 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
-<<<<<<< HEAD
     private @Nullable TapeSearch search;
-=======
-    private @Nullable StoreSearch search;
-    private boolean hasReadTape;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private boolean clientLoggedOut;
     private final CopyClock clock;
     private Markets markets;
@@ -360,11 +354,7 @@ final class Session implements SessionContext, Inbound.Listener {
             clientLoggedOut = false;
             connection.socket.close();
             enter(Stage.ENDING);
-<<<<<<< HEAD
         } else if (inStageNanos > AWAY_NANOS && search != null && search.awaitsAbsentPartition()) {
-=======
-        } else if (!hasReadTape && inStageNanos > AWAY_NANOS && search != null && search.isStuck()) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             turnAway(TAPE_AWAY);
         } else if (stage == Stage.OPENING && inStageNanos > CROWDED_NANOS && crowding() != null) {
             turnAway("too_many_connections: " + crowding());
@@ -383,14 +373,7 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-<<<<<<< HEAD
         search = new TapeSearch(this, keeper, logon, remote -> {
-=======
-        search = new StoreSearch(this, keeper, logon, markets.listing());
-        then(Answer.of(search.found), answer -> {
-            hasReadTape = true;
-            RemoteTape remote = answer.value();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
                 after(RETRY_DELAY, this::openTape);
             } else {

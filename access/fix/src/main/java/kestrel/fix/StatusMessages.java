@@ -31,11 +31,7 @@ final class StatusMessages {
 
     PlainMessage of(Notice notice, Markets markets, Function<Pair, PairState> shown) {
         return switch (notice) {
-<<<<<<< HEAD
-            case Notice.PairChanged changed -> securityStatus(changed, shown.apply(changed.pair()));
-=======
-            case Notice.PairChanged changed -> securityStatus(changed, markets);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            case Notice.PairChanged changed -> securityStatus(changed, shown.apply(changed.pair()), markets);
             case Notice.PhaseChanged changed -> securityStatus(changed, markets);
             case Notice.Transferred transfer ->
                 withText(
@@ -58,11 +54,7 @@ final class StatusMessages {
         };
     }
 
-<<<<<<< HEAD
-    private PlainMessage securityStatus(Notice.PairChanged changed, PairState shown) {
-=======
-    private PlainMessage securityStatus(Notice.PairChanged changed, Markets markets) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    private PlainMessage securityStatus(Notice.PairChanged changed, PairState shown, Markets markets) {
         Pair pair = changed.pair();
         PlainMessage message = new PlainMessage(FIX44MsgTypes.SecurityStatus)
                 .put(FIX44Tags.Symbol, pair.name())
@@ -101,18 +93,14 @@ final class StatusMessages {
         Notice.PhaseChanged phase = lastPhase.get(pair.id());
         boolean keepsItsPhase = changed.change() == Notice.Change.FEES || changed.change() == Notice.Change.TERMS;
         return Phase.mayBePaused(pair)
-                && (keepsItsPhase || (phase != null && phase.change().kind() != PhaseChange.Kind.UNCROSS));
+                && (keepsItsPhase || (phase != null && phase.change().kind().after(Phase.CONTINUOUS).collects()));
     }
 
     private PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
         PhaseChange change = changed.change();
         int pair = change.pair();
         if (change.kind() != PhaseChange.Kind.REFERENCE) {
-<<<<<<< HEAD
             lastPhase.put(pair, changed);
-=======
-            collecting.set(pair, change.kind().after(Phase.CONTINUOUS).collects());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         int status = switch (change.kind()) {
             case AUCTION, BREAKER -> SecurityTradingStatusValues.PreOpen;
@@ -125,7 +113,8 @@ final class StatusMessages {
                         ? SecurityTradingStatusValues.PreOpen
                         : SecurityTradingStatusValues.Resume;
         };
-        if (change.kind() != PhaseChange.Kind.REFERENCE && isHaltedSince(changed, markets)) {
+        if (change.kind() != PhaseChange.Kind.REFERENCE
+ && change.kind() != PhaseChange.Kind.DELISTED && isHaltedSince(changed, markets)) {
             status = SecurityTradingStatusValues.TradingHalt;
         }
         return new PlainMessage(FIX44MsgTypes.SecurityStatus)

@@ -29,21 +29,20 @@ final class StoredMessages {
     private static final int SPARSE = 4;
 
     /** A message's record, from after its MsgSeqNum. */
-    record Copy(TapeRecord kind, long seq, Baseline baseline, Encoder rest) {
+    record Copy(TapeRecord kind, long seq, Encoder rest) {
         /** Null for one that means nothing under other numbers. */
         @Nullable
         Copy afterReset() {
             Encoder kept = kind == TapeRecord.EXECUTION
                     ? rest
                     : kind == TapeRecord.NOTICE ? PlainMessage.withoutRefSeqNum(rest) : null;
-            return kept == null ? null : new Copy(kind, seq, baseline, kept);
+            return kept == null ? null : new Copy(kind, seq, kept);
         }
 
         Copy asPossResend() {
             return new Copy(
                     kind,
                     seq,
-                    baseline,
                     kind == TapeRecord.EXECUTION ? Execution.markPossResend(rest) : PlainMessage.markPossResend(rest));
         }
     }
@@ -124,7 +123,7 @@ final class StoredMessages {
         for (long at = tape.start(), next; at < tape.end(); at = next) {
             next = tape.read(at, in);
             if (tape.kindAt(at).isMessage()) {
-                long seq = tape.readSeq(in);
+                long seq = in.varint();
                 if (seq > confirmedSeq || left - (next - at) < historyBytes()) {
                     return left * SPARSE <= tape.length() ? seq : 0;
                 }
@@ -140,9 +139,9 @@ final class StoredMessages {
         for (long at = tape.start(); at < tape.end(); ) {
             TapeRecord kind = tape.kindAt(at);
             at = tape.read(at, in);
-            long seq = kind.isMessage() ? tape.readSeq(in) : 0;
+            long seq = kind.isMessage() ? in.varint() : 0;
             if (seq != 0 && bySeq.test(seq)) {
-                copies.add(new Copy(kind, seq, tape.baselineRead(), new Encoder(0).raw(in)));
+                copies.add(new Copy(kind, seq, new Encoder(0).raw(in)));
             }
         }
         return copies;

@@ -1,12 +1,7 @@
 package kestrel.fix;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import kestrel.client.Client;
@@ -69,20 +64,7 @@ final class Tape {
     /** The end of the last block that has left with the carrier. */
     private long carried;
 
-<<<<<<< HEAD
     private long neededBytes;
-=======
-    /** By the position from which each holds. */
-    private final NavigableMap<Long, Baseline> baselines = new TreeMap<>(Map.of(0L, Baseline.NONE));
-
-    private Baseline baseline = Baseline.NONE;
-    private long baselineAt;
-
-    // Of the last record that was read, and where that ends.
-    private Baseline baselineRead = Baseline.NONE;
-    private long readUpTo = -1;
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private int recordAt;
     private TapeReply.@Nullable Appended latest;
 
@@ -173,10 +155,6 @@ final class Tape {
         return durable;
     }
 
-    int partition() {
-        return remote.partition();
-    }
-
     /** From now on blocks leave with the session's requests, for as long as that client lasts. */
     void carryWith(Client trader) {
         carrier = trader.carry(remote);
@@ -243,57 +221,13 @@ final class Tape {
 
     /** Points {@code fields} at the record's, until the next write, and returns the next record's position. */
     long read(long position, Decoder fields) {
-        TapeRecord kind = kindAt(position);
-        if (position != readUpTo || kind == TapeRecord.BASELINE) {
-            baselineRead = requireNonNull(baselines.floorEntry(position)).getValue();
-        }
-        readUpTo = position + 1;
-        if (kind == TapeRecord.PADDING) {
-            return readUpTo;
+        if (kindAt(position) == TapeRecord.PADDING) {
+            return position + 1;
         }
         int at = (int) (position - base) + 1;
         int length = (bytes.array()[at] & 0xFF) | (bytes.array()[at + 1] & 0xFF) << Byte.SIZE;
         fields.wrap(bytes.array(), at + LENGTH_BYTES, length);
-        readUpTo += LENGTH_BYTES + length;
-        return readUpTo;
-    }
-
-    /** Of the record that was last read. */
-    Baseline baselineRead() {
-        return baselineRead;
-    }
-
-    /** The first field of the message that was last read. */
-    long readSeq(Decoder message) {
-        return message.varint() ^ baselineRead.seq;
-    }
-
-    /** Its second. */
-    long readMillis(Decoder message) {
-        return message.varint() ^ baselineRead.millis;
-    }
-
-    /** Of the next record to be written. */
-    Baseline baseline() {
-        return baseline;
-    }
-
-    long bytesSinceBaseline() {
-        return end() - baselineAt;
-    }
-
-    void setBaseline(Baseline next) {
-        onBaseline(end(), next);
-        next.write(begin(TapeRecord.BASELINE));
-        finish();
-    }
-
-    /** Call it for each, in order, as the tape is loaded. */
-    void onBaseline(long position, Baseline next) {
-        baselines.put(position, next);
-        baseline = next;
-        baselineAt = position;
-        readUpTo = -1;
+        return position + 1 + LENGTH_BYTES + length;
     }
 
     /** Returns the end, which is then a position that the tape can be trimmed to. */
@@ -306,9 +240,6 @@ final class Tape {
 
     /** Takes effect in funds with the next block. */
     void trim(long position) {
-        if (position > start) {
-            baselines.headMap(baselines.floorKey(position)).clear();
-        }
         start = position;
     }
 

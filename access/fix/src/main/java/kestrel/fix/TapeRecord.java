@@ -25,7 +25,7 @@ enum TapeRecord {
     SENT_ORDER_GONE,
     /** All of the {@link Delivery}. */
     DELIVERY,
-    /** One of the {@link Aliases}. */
+    /** One of the {@link PassingNames}. */
     NAME,
     /** A shard, and the position in its log after which a drop copy's reports start. */
     REPORTS_FROM,
@@ -40,9 +40,7 @@ enum TapeRecord {
     /** As a restatement, but the rows of the {@link OrderTable} stand, and are written again a few in each block. */
     GRADUAL_RESTATEMENT,
     /** They all have been, so the tape may start at that restatement. */
-    ROWS_RESTATED,
-    /** The {@link Baseline} of the records that follow. */
-    BASELINE;
+    ROWS_RESTATED;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

@@ -37,10 +37,6 @@ final class WriteAhead {
     }
 
     private final SessionContext context;
-<<<<<<< HEAD
-=======
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Tape tape;
     private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
@@ -57,10 +53,6 @@ final class WriteAhead {
             BiConsumer<Ticket, Request> refuser) {
         this.refuser = refuser;
         this.context = context;
-<<<<<<< HEAD
-=======
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         this.sendersEnd = sendersEnd;
         this.tape = tape;
         this.sender = sender;
@@ -110,12 +102,7 @@ final class WriteAhead {
 
     /** Whether the account's partition can be there while the tape's is away. */
     private boolean isApartFromTape(long account) {
-<<<<<<< HEAD
         return context.markets().listing().partitionOf(account) != tape.partition();
-=======
-        Listing listing = context.markets().listing();
-        return listing.partitionOf(account) != tape.partition();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** The requests stay undecided, so the next connection asks for them again. */

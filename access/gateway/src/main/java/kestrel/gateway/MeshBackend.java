@@ -60,8 +60,6 @@ final class MeshBackend implements Backend {
     private long placedVersion;
     private long wantedPartitions = StreamSpec.ALL_PARTITIONS;
     private long checkNanos;
-    /** Whether some stream was out of reach at the last check. A client that came now would wait for all that it has missed. */
-    private boolean isReturning;
 
     /** Time counted in checks, so that this process's own long turns are not blamed on its peers. */
     private long watchedNanos;
@@ -244,14 +242,11 @@ final class MeshBackend implements Backend {
                 pulse(leader).check(watchedNanos);
             }
         }
-        boolean reachesAll = true;
         for (Stream stream : streams) {
             if (stream.isLive) {
                 stream.check(nowNanos);
-                reachesAll &= stream.reachable;
             }
         }
-        isReturning = !reachesAll;
     }
 
     private StreamSpec narrowed(StreamSpec spec) {
@@ -289,17 +284,10 @@ final class MeshBackend implements Backend {
         private boolean reachable;
         private long checkedPosition;
         private long movedNanos;
-<<<<<<< HEAD
         /** Where the copies ended at {@link #goalNanos}. */
         private long goal = Long.MAX_VALUE;
 
         private long goalNanos;
-=======
-        // The copies' end that it is on its way to, and when that and the one before it were noted.
-        private long goal;
-        private long goalNanos;
-        private long reachedGoalNanos;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         private long takenStamp;
         private long knownStamp;
         private boolean atEntry;
@@ -339,7 +327,6 @@ final class MeshBackend implements Backend {
                 checkedPosition = upstream.position();
                 movedNanos = watchedNanos;
             }
-<<<<<<< HEAD
             // A client that came back sooner would wait for all that the gateway has missed.
             boolean isRecent = upstream.isCaughtUp() || upstream.position() >= goal;
             boolean flows = answers && upstream.hasLiveCopy() && watchedNanos - movedNanos < STUCK_NANOS;
@@ -348,19 +335,6 @@ final class MeshBackend implements Backend {
                 goal = flows ? upstream.tip() : Long.MAX_VALUE;
                 goalNanos = watchedNanos;
             }
-=======
-            if (upstream.position() >= goal || upstream.isCaughtUp()) {
-                reachedGoalNanos = upstream.isCaughtUp() ? watchedNanos : goalNanos;
-                goal = upstream.tip();
-                goalNanos = watchedNanos;
-            }
-            boolean isRecent =
-                    watchedNanos - reachedGoalNanos < RECENT_NANOS && (reachable || goalNanos == watchedNanos);
-            reachable = answers
-                    && upstream.hasLiveCopy()
-                    && watchedNanos - movedNanos < STUCK_NANOS
-                    && (isRecent || !isReturning);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
 
         @Override

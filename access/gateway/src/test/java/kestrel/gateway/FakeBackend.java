@@ -148,7 +148,6 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-<<<<<<< HEAD
     public void searchLedger(Search search, int failures, Consumer<@Nullable Page> page) {
         if (holdsSearches) {
             heldSearches.add(failures % 2 == stalledLedgerTwin ? _ -> page.accept(null) : page);
@@ -158,8 +157,6 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public void hangUpOnLeader(int partition) {
         fullPartition = -1;
     }

@@ -45,14 +45,11 @@ public final class Feed implements AutoCloseable {
     private final Queues queues;
     private ArrayDeque<Queues.Shared> queue = new ArrayDeque<>(FEW_QUEUED);
     private boolean hasGrown;
-<<<<<<< HEAD
     /** A new depth stands in for lost updates, but not for news or reversals. */
     private boolean hasLostNews;
 
-=======
     final boolean wantsOrders;
     private boolean hasMoved;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private long unreadSinceRound;
     private State state = State.AWAITING_DEPTH;
     private boolean asleep = true;

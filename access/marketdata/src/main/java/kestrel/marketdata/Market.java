@@ -55,15 +55,11 @@ final class Market {
 
     private record Top(PairState state, Queues.Shared depth, Feed.@Nullable Rest rest) {}
 
-<<<<<<< HEAD
     /** Null while subscribers differ, since a depth had a state of which no news had come. */
     private @Nullable PairState toldState = PairState.OPEN;
 
-    Market(int pair, PriceLevels levels) {
-=======
     Market(int pair, PriceLevels levels, OrderView.Scanner resting) {
         orders = new OrderView(pair, resting);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         this.pair = pair;
         this.levels = levels;
         auction = new AuctionView(pair, levels);

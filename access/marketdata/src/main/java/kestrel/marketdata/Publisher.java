@@ -185,12 +185,8 @@ final class Publisher implements Agent {
         if (shard != null) {
             shard.feeds.remove(feed);
             shard.starting.remove(feed);
-<<<<<<< HEAD
             shard.joining.remove(feed);
-            shard.follower.mirror.market(feed.pair).feeds.remove(feed);
-=======
             shard.follower.mirror.market(feed.pair).stop(feed);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 
@@ -276,13 +272,9 @@ final class Publisher implements Agent {
             if (shard != null) {
                 placed.put(feed, shard);
                 shard.feeds.add(feed);
-<<<<<<< HEAD
                 shard.joinedNanos = shard.joining.isEmpty() ? nowNanos : shard.joinedNanos;
                 shard.joining.add(feed);
-=======
-                shard.starting.add(feed);
                 shard.mayHaveMoves |= pairs.get(feed.pair).state() == PairState.RELISTED;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             }
             return shard != null;
         });
@@ -404,14 +396,10 @@ final class Publisher implements Agent {
             shard.starting.removeAll(shard.joining);
         }
         long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
-<<<<<<< HEAD
-        if (shard.starting.isEmpty() && shard.joining.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
-=======
-        if (shard.mayHaveMoves && shard.follower.isCurrent()) {
+        if (shard.mayHaveMoves && shard.follower.isReadable()) {
             moveFeeds(shard);
         }
-        if (shard.starting.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        if (shard.starting.isEmpty() && shard.joining.isEmpty() && shard.questions.isEmpty() && shard.news.isEmpty()) {
             return due;
         }
         long freshNanos = shard.follower.checkFreshness(mesh.platform().nanos());
@@ -460,7 +448,9 @@ final class Publisher implements Agent {
                             new Notice.PairChanged(mirror.timeMicros(), Notice.Change.RELISTED, pair))));
                 }
                 feed.moveTo(next.id());
-                shard.starting.add(feed);
+                if (!shard.joining.contains(feed)) {
+                    shard.starting.add(feed);
+                }
             }
         }
     }

@@ -54,8 +54,11 @@ final class ShardFollower implements Agent {
 
     /** See {@link Freshness#check}. It is {@link Freshness#NEVER} while the mirror must not be read. */
     long checkFreshness(long nowNanos) {
-        boolean isReadable = mirror.isWhole() && log != null && log.hasLiveCopy() && !log.hasNext();
-        return isReadable && freshness != null ? freshness.check(nowNanos) : Freshness.NEVER;
+        return isReadable() && freshness != null ? freshness.check(nowNanos) : Freshness.NEVER;
+    }
+
+    boolean isReadable() {
+        return mirror.isWhole() && log != null && log.hasLiveCopy() && !log.hasNext();
     }
 
     /** Whether the log no longer reaches back to the mirror, which must then be replaced. */

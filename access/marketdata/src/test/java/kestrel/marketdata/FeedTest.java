@@ -25,14 +25,10 @@ import kestrel.state.Memory;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
-<<<<<<< HEAD
     private static final Notice.PairChanged OPENED =
             new Notice.PairChanged(1, Notice.Change.STATE, new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0));
 
-    private final Market market = new Market(0, new PriceLevels(new Memory()));
-=======
     private final Market market = new Market(0, new PriceLevels(new Memory()), (_, _) -> 0);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Queues queues = new Queues();
     private final List<Feed> restarts = new ArrayList<>();
     private final Feed.Source source = new Feed.Source() {
@@ -109,7 +105,7 @@ class FeedTest {
     }
 
     private Feed started() {
-        Feed feed = new Feed(0, () -> {}, source, queues);
+        Feed feed = new Feed(0, false, () -> {}, source, queues);
         market.start(feed, at(0));
         assertThat(feed.poll()).isInstanceOf(Depth.class);
         return feed;
@@ -210,8 +206,8 @@ class FeedTest {
     @Test
     void aFeedThatJoinedInAShortOpeningIsToldOfTheNextHaltWithoutNews() {
         Market.Heading halted = new Market.Heading(0, 0, PairState.HALTED, 0);
-        market.start(new Feed(0, () -> {}, source, queues), halted);
-        Feed later = new Feed(0, () -> {}, source, queues);
+        market.start(new Feed(0, false, () -> {}, source, queues), halted);
+        Feed later = new Feed(0, false, () -> {}, source, queues);
         market.start(later, new Market.Heading(0, 0, PairState.OPEN, 0));
 
         market.tellState(halted);

@@ -284,13 +284,8 @@ final class Calls {
                     .endObject();
         }
         out.endArray().name("pairs").array();
-<<<<<<< HEAD
-        for (Pair pair : markets.listing().pairs()) {
-            writePair(pair.withState(Phase.shown(pair, pauses.containsKey(pair.id()))), markets, out.object());
-=======
         for (Pair pair : markets.listing().latestPairs()) {
-            writePair(pair, markets, out.object());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            writePair(pair.withState(Phase.shown(pair, pauses.containsKey(pair.id()))), markets, out.object());
             out.endObject();
         }
         out.endArray();

@@ -47,7 +47,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     final Shift shift;
     final Channel channel;
-    final FollowerShares followers;
     final Footprint footprint;
     private final ConnectionShares shares;
     private final Doorstep doorstep = new Doorstep();
@@ -72,8 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     /** The client has sent all that it will, and may still read. */
     private boolean inputEnded;
 
-    HttpConnection(Shift shift, ConnectionShares shares, FollowerShares followers, Channel channel) {
-        this.followers = followers;
+    HttpConnection(Shift shift, ConnectionShares shares, Channel channel) {
         this.shares = shares;
         this.shift = shift;
         this.channel = channel;

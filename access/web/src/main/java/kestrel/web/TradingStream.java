@@ -107,27 +107,11 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
                     fields.text(Field.CURSOR), exchange.markets().listing().shards()));
         }
         String session = fields.text(Field.SESSION, "");
-        if (!session.isEmpty()) {
-            options.takeOver(Calls.name(session)).needsOnly(followed.isEmpty() ? all : followed);
-        }
-        FollowerShares followers = exchange.connection.followers;
-        if (!followers.tryTake(key.id(), followed)) {
-            throw new HttpError(503, "too_many_connections", FollowerShares.RULE);
-        }
-        try {
-            upgrade(exchange, options, session);
-        } catch (RuntimeException e) {
-            followers.release(key.id(), followed);
-            throw e;
-        }
-        var _ = exchange.connection.channel.closeFuture().addListener(_ -> followers.release(key.id(), followed));
-    }
-
-    private static void upgrade(Exchange exchange, ClientOptions options, String session) {
         long quietBytes = exchange.connection.shift.clientBytes();
         if (session.isEmpty()) {
             WebSocket.open(exchange, quietBytes, null, socket -> new TradingStream(socket, options, session));
         } else {
+            options.takeOver(Calls.name(session)).needsOnly(followed.isEmpty() ? all : followed);
             WebSocket.openWithheld(exchange, quietBytes, socket -> new TradingStream(socket, options, session));
         }
     }

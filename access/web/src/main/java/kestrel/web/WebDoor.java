@@ -15,7 +15,6 @@ public final class WebDoor implements Door {
     private final List<Route> routes;
     private final Prices prices;
     private final ConnectionShares shares = new ConnectionShares(MAX_CONNECTIONS);
-    private final FollowerShares followers = new FollowerShares();
     private final LedgerPages ledger;
     private final Map<DoorLoop, Shift> shifts = new ConcurrentHashMap<>();
 
@@ -34,6 +33,6 @@ public final class WebDoor implements Door {
     @Override
     public void accept(Channel channel, DoorLoop loop) {
         Shift shift = shifts.computeIfAbsent(loop, _ -> new Shift(loop, routes, prices, ledger, channel.eventLoop()));
-        new HttpConnection(shift, shares, followers, channel).start();
+        new HttpConnection(shift, shares, channel).start();
     }
 }

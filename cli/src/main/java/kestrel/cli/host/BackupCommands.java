@@ -168,17 +168,11 @@ public final class BackupCommands {
                 Optional<String> doubt = restore.into(dir, hosts, basePort, keptKeys, drill, archives);
                 if (!drill) {
                     Progress.say(
-<<<<<<< HEAD
                             doubt.map(
                                             why -> "this venue cannot end the old cluster: " + why
                                                     + ". Restore again with an --archive for each funds host's, where that cluster has it. If they are lost, this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice")
                                     .orElse(
                                             "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"));
-=======
-                            new Predecessors(restored).note(FolderEdits.saved(from), archives, restore.wasNeverOpened())
-                                    ? "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"
-                                    : "no archive of the old cluster can be written to from here, so this venue opens only once you vouch that it is stopped: kestrel venue end-old-cluster --without-notice");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 }
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");

@@ -1,11 +1,7 @@
 package kestrel.cli.host;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.SiteOptions;
-import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.cluster.ThisMachine;
 import kestrel.operations.Growth;
@@ -63,45 +59,22 @@ public final class ProcessCommand {
         @Mixin
         SiteOptions options = new SiteOptions();
 
-        @Parameters(
-                paramLabel = "NAME",
-                arity = "1..2",
-                description = "The process, or two members of one funds partition.")
-        List<String> names = new ArrayList<>();
+        @Parameters(paramLabel = "NAME", description = "The process.")
+        String name = "";
 
-        @Option(
-                names = "--host",
-                required = true,
-                split = ",",
-                paramLabel = "HOST[/ZONE]",
-                description = "The new machine of each.")
-        List<String> hosts = new ArrayList<>();
+        @Option(names = "--host", required = true, paramLabel = "HOST[/ZONE]", description = "The new machine.")
+        String host = "";
 
         @Option(
                 names = "--port",
-                split = ",",
                 paramLabel = "N",
-                description = "The port of each; its others move as far. Default: as before.")
-        List<Integer> ports = new ArrayList<>();
+                description = "Its port; its others move as far. Default: as before.")
+        int port;
 
         @Override
         public void run() {
-            if (names.size() > 2
-                    || hosts.size() != names.size()
-                    || (!ports.isEmpty() && ports.size() != names.size())) {
-                throw new CommandException(
-                        "name one or two processes, with a --host for each, and a --port for each or none");
-            }
-            List<Growth.Place> places = IntStream.range(0, names.size())
-                    .mapToObj(i -> Arguments.place(hosts.get(i), ports.isEmpty() ? 0 : ports.get(i)))
-                    .toList();
-            options.change(site -> {
-                if (names.size() == 1) {
-                    tell(new Growth(site).replace(names.getFirst(), places.getFirst()));
-                } else {
-                    new Growth(site).replaceTwo(names, places).forEach(ProcessCommand::tell);
-                }
-            });
+            Growth.Place place = Arguments.place(host, port);
+            options.change(site -> tell(new Growth(site).replace(name, place)));
         }
     }
 

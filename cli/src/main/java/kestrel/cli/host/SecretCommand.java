@@ -10,17 +10,12 @@ import kestrel.cli.options.DirOption;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.SecretFile;
-import kestrel.cluster.SitesView;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
-import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
 import kestrel.protocol.Encoder;
-<<<<<<< HEAD
 import kestrel.replication.site.StandbyHas;
-=======
-import kestrel.replication.site.SiteStatus;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,15 +67,11 @@ public final class SecretCommand {
                 throw new CommandException("there is only one secret; run kestrel secret add first");
             }
             Secrets newest = new Secrets(both.newest(), null, both.origin(), both.signing());
-            try (RemoteCluster remote = new RemoteCluster(folder.spec().with(newest))) {
-                requireKnown(remote);
-                requireKnownAtStandby(remote, folder);
-            }
+            requireKnown(folder.spec().with(newest));
             file.write(newest);
             System.out.println("copy " + file.path() + " to every host; each then refuses the old secret");
         }
 
-<<<<<<< HEAD
         private void requireKnown(ClusterSpec spec) {
             try (RemoteCluster remote = new RemoteCluster(spec)) {
                 Patience patience = new Patience(PATIENCE);
@@ -100,48 +91,7 @@ public final class SecretCommand {
                 Survey survey = remote.survey();
                 if (survey.wiring().venue().sites().hasStandby() && !survey.isOfStandby()) {
                     requireKnownToStandby(remote, spec.members(0));
-=======
-        private void requireKnown(RemoteCluster remote) {
-            Patience patience = new Patience(PATIENCE);
-            List<String> silent;
-            do {
-                silent = remote.inspect(inspector -> inspector.spec().processes()).stream()
-                        .map(ProcessSpec::name)
-                        .filter(name -> !without.contains(name)
-                                && remote.call(name, MessageType.ECHO, new Encoder(), _ -> name)
-                                        .isEmpty())
-                        .toList();
-            } while (!silent.isEmpty() && patience.waitMore(silent));
-            if (!silent.isEmpty()) {
-                throw new CommandException("these do not answer to the new secret: " + String.join(",", silent)
-                        + "; copy the file to their hosts, or name those that are down with --without");
-            }
-        }
-
-        private void requireKnownAtStandby(RemoteCluster remote, ClusterFolder folder) {
-            Patience patience = new Patience(PATIENCE);
-            List<String> silent;
-            do {
-                List<SiteStatus> said = folder.spec().members(0).stream()
-                        .flatMap(member ->
-                                remote.call(member, MessageType.ASK_SITES, new Encoder(0), SiteStatus::read).stream())
-                        .toList();
-                if (said.isEmpty()) {
-                    throw new CommandException("no funds member says whether the venue has a standby");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 }
-                SitesView view = new SitesView(said);
-                silent = folder.members(Role.FUNDS).stream()
-                        .map(member -> SiteStatus.dialerName(member.name()))
-                        .filter(name -> view.isFollowed()
-                                && !without.contains(name)
-                                && !view.best().withNewestSecret().contains(name))
-                        .toList();
-            } while (!silent.isEmpty() && patience.waitMore(silent));
-            if (!silent.isEmpty()) {
-                throw new CommandException(
-                        "these do not follow with the new secret: " + String.join(",", silent)
-                                + "; copy the file to their hosts as credentials/followed-secret.toml, or name those that are down with --without");
             }
         }
 

@@ -99,7 +99,6 @@ final class CsvInput {
         return use(column, Use.LEVELS);
     }
 
-<<<<<<< HEAD
     boolean hasColumn(int column) {
         return places[column] >= 0;
     }
@@ -111,8 +110,6 @@ final class CsvInput {
                 .anyMatch(place -> wanted.test(layout.names().get(place), cellAt(place)));
     }
 
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private String use(int column, Use use) {
         String text = cell(column);
         if (text.isEmpty()) {

@@ -210,11 +210,7 @@ public final class OrderFile {
     }
 
     private static void refuseTermsOfOrder(CsvInput row, String why) {
-<<<<<<< HEAD
-        for (int column : new int[] {SIDE, PRICE, QUANTITY, TARGET, TYPE, TIF}) {
-=======
-        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, QUANTITY, TARGET}) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        for (int column : new int[] {SIDE, PRICE, STOP_PRICE, QUANTITY, TARGET, TYPE, TIF}) {
             if (row.has(column)) {
                 throw row.badValue(column, "does not apply: " + why);
             }

@@ -19,11 +19,7 @@ final class SecondReading {
     private static final Pattern CUT_AMOUNT =
             Pattern.compile("[+-]?([0-9]*|[0-9]{1,3}([.\\h][0-9]{3})+),([0-9]{1,12}|[0-9]{3}\\.[0-9]+)");
 
-<<<<<<< HEAD
     /** A side of a quote has no word, and no level with two colons. */
-=======
-    /** No side of a quote has a level with two colons, or any letter but an exponent's. */
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private static final Pattern NOT_LEVELS = Pattern.compile(":[^ :]*:|[\\p{L}&&[^eE]]");
 
     private final char separator;
@@ -44,7 +40,6 @@ final class SecondReading {
         static final Use LEVELS =
                 new Use(cell -> cell.contains(":"), NOT_LEVELS.asPredicate().negate());
         static final Use FREE_TEXT = new Use(_ -> true, _ -> true);
-        static final Use LEVELS = new Use(_ -> true, NOT_LEVELS.asPredicate().negate());
 
         Use(Predicate<String> fits, Predicate<String> mayBeCut) {
             this(fits, mayBeCut, _ -> false);

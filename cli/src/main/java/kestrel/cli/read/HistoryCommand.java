@@ -51,11 +51,7 @@ public final class HistoryCommand implements Runnable {
     @Override
     public void run() {
         try (History history = Clients.history(dir.open())) {
-<<<<<<< HEAD
-            History.Moment now = history.wholeBefore(Long.MAX_VALUE);
-=======
-            History.Moment now = history.now(Accounts.range(Math.max(0, account), Math.max(0, account)));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            History.Moment now = history.wholeBefore(Long.MAX_VALUE, Accounts.range(Math.max(0, account), Math.max(0, account)));
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
             OrderHistory found = OrderHistory.find(now, account, order, pair, period::limit);
             boolean isNarrowed = period.isGiven() && !found.isEmpty();

@@ -46,11 +46,7 @@ public final class StatementCommand implements Runnable {
         }
         Search search = period.limit(Search.of(Search.Topic.ACCOUNT, account, 0));
         try (History history = Clients.history(dir.open())) {
-<<<<<<< HEAD
-            History.Moment now = history.wholeBefore(search.toStamp());
-=======
-            History.Moment now = history.now(Accounts.range(account, account));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            History.Moment now = history.wholeBefore(search.toStamp(), Accounts.range(account, account));
             try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("postings", 0))) {
                 Statement statement = new Statement(now.listing(), out);
                 // A search of its own, since a long uncross from before the period can be booked after its first

@@ -29,15 +29,10 @@ public final class TradesCommand implements Runnable {
     public void run() {
         Search search = period.limit(Search.feedOf(Accounts.all()));
         try (History history = new History(dir.open().spec())) {
-<<<<<<< HEAD
-            History.Moment now = history.wholeBefore(search.toStamp());
-            try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("trades", 0))) {
-=======
-            History.Moment now = history.now(Accounts.none());
+            History.Moment now = history.wholeBefore(search.toStamp(), Accounts.none());
             boolean hasRebates = now.listing().standing().hasFeeClasses();
             try (CsvOutput out = CsvOutput.toStandardOutput(hasRebates ? HEADER + ",rebate" : HEADER)
                     .withProgress(new Progress("trades", 0))) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 Columns columns = new Columns(now.listing(), out);
                 now.readLedger(
                         search,

@@ -249,16 +249,14 @@ final class Sender implements Agent {
             eventMicros = clock.micros(eventNanos);
         }
         filter.onReport(report);
-<<<<<<< HEAD
         if (report.event == Event.PULLED) {
             inFlight.onTripped(report.account, report.pair, report.removal == Removal.VALUE_LIMIT);
-=======
+        }
         if (report.event == Event.FILL
                 && report.request != null
                 && report.request.isTriggered()
                 && inFile.test(report.account)) {
             summary.trades++;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         if (!report.own) {
             return;

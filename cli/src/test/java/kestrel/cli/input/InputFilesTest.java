@@ -347,7 +347,6 @@ class InputFilesTest {
         assertThat(plain).containsExactly(true);
     }
 
-<<<<<<< HEAD
     @ParameterizedTest
     @ValueSource(strings = {"bid,ask", "bids,Ask", "buys,sells", "bids,offers"})
     void levelsUnderOtherHeadingsDoNotPullTheLadder(String headings) {
@@ -403,21 +402,6 @@ class InputFilesTest {
         return read;
     }
 
-=======
-    @Test
-    void aQuotesTwoSidesAreNotTakenForOneCutCell() throws IOException {
-        String quote = ORDER_HEADER.strip() + ",bids,asks,note\n0,1,quote,1,BTC-USD,,,,,,,,99:1 98:2,101:3,";
-        List<OrderRow> read = new ArrayList<>();
-
-        OrderFile.read(file(quote + "first\n"), LISTING, read::add);
-
-        assertThat(read).hasSize(1);
-        assertThat(read.getFirst().rejection).isNull();
-        assertThatThrownBy(() -> OrderFile.read(file(quote + "5\n"), LISTING, read::add))
-                .hasMessageContaining("'101:3,5' could be one cell or two");
-    }
-
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private List<String> orders(String rows) throws IOException {
         List<String> read = new ArrayList<>();
         OrderFile.read(

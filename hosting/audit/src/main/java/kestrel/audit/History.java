@@ -77,9 +77,9 @@ public final class History implements AutoCloseable {
     }
 
     /** The same, once the shards have made every trade that bears a time before a stamp, which may be {@link Long#MAX_VALUE}. */
-    public Moment wholeBefore(long toStamp) {
+    public Moment wholeBefore(long toStamp, Accounts needed) {
         Uncrosses.await(loop, inspector, toStamp);
-        return now();
+        return now(needed);
     }
 
     /** A page of what the ledger holds already, with no wait for funds or for settlement to catch up. */

@@ -1,5 +1,6 @@
 package kestrel.cli.host;
 
+import kestrel.cluster.OneStopUpgrade;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class NodeCommand implements Runnable {
     public static void run(ClusterFolder folder, String name) {
         Role role = folder.member(name).role();
         Optional<String> warning = VolatileStorage.check(folder, List.of(folder.member(name)));
+        OneStopUpgrade.begin(folder);
         HELD.add(folder.lock(name));
         Ports.awaitFree(folder.member(name).addresses());
         CleanStops.started(folder, name);

@@ -42,25 +42,6 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return length > 0;
     }
 
-    /** Cuts off the machine's body. */
-    static void dropBody(Decoder payload) {
-        int start = payload.offset();
-        payload.varint();
-        payload.varint();
-        int sliceBytes = 0;
-        for (int left = payload.count(); left > 0; left--) {
-            payload.count();
-            sliceBytes += payload.count();
-        }
-        payload.skip(sliceBytes);
-        for (int left = payload.count(); left > 0; left--) {
-            payload.count();
-            payload.varint();
-            payload.i32();
-        }
-        payload.wrap(payload.array(), start, payload.offset() - start);
-    }
-
     /** Reads a batch, and moves the feedback cursors as it says. */
     public BatchReader read(Decoder payload, FeedbackCursors cursors) {
         epoch = payload.varint();

@@ -31,6 +31,10 @@ public final class BatchWriter {
         return slices[lane];
     }
 
+    int lanes() {
+        return slices.length;
+    }
+
     int sliceBytes() {
         int bytes = 0;
         for (Encoder slice : slices) {

@@ -49,9 +49,14 @@ public final class OrderMachine implements ReplicatedMachine {
                 new BatchReader().read(entry, new FeedbackCursors(List.of())).body());
     }
 
+    /** Reads the {@link BatchCopies}, which follow the stamps. */
+    static Decoder copies(Decoder body) {
+        return body.blob(new Decoder());
+    }
+
     /** @param sources how many there are after the entry */
-    static void writeBody(List<Long> batchStamps, int sources, Encoder body) {
-        body.list(batchStamps, (stamp, to) -> to.i64(stamp)).varint(sources);
+    static void writeBody(List<Long> batchStamps, Encoder copies, int sources, Encoder body) {
+        body.list(batchStamps, (stamp, to) -> to.i64(stamp)).blob(copies).varint(sources);
     }
 
     /** By source. It is empty until every partition has handed over. */
@@ -91,6 +96,7 @@ public final class OrderMachine implements ReplicatedMachine {
             return;
         }
         List<Long> ordered = batchStamps(body);
+        body.skip(body.count());
         lastStamps.addAll(Collections.nCopies(body.count() - lastStamps.size(), 0L));
         for (long batchStamp : ordered) {
             Invariant.check(

@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.replication.watch.PinKeeper;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One member of the order log, which gives the lanes the batches of several partitions as one committed input. */
 public final class OrderReplica extends Replica {
     private final Map<Integer, Orderer.Asker> askers = new TreeMap<>();
+    private final PinKeeper pins;
     /** Null once the member takes part in its group. */
     private @Nullable OrderFounding founding;
 
@@ -39,6 +41,7 @@ public final class OrderReplica extends Replica {
     public OrderReplica(Host host, Leaders leaders, Condition condition, Fence fence, SiteSpec site, Archive archive) {
         super(host, leaders, condition, fence, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
         founding = new OrderFounding(group, leaders);
+        pins = new PinKeeper(group, () -> archiveScope = null);
         host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {
             int partition = message.count();
             Orderer.Asker asker = new Orderer.Asker(from, message.varint(), Cursor.read(message));
@@ -85,7 +88,10 @@ public final class OrderReplica extends Replica {
         if (wiring == null || wiring.venue().version() != venue.version()) {
             wiring = new Wiring(group.host.mesh().spec(), venue);
             consumers = wiring.fundsConsumers(ClusterSpec.ORDER);
-            archiveScope = new ArchiveScope(0, venue.placement().orderBackupEnds());
+            archiveScope = null;
+        }
+        if (archiveScope == null) {
+            archiveScope = pins.addTo(new ArchiveScope(0, venue.placement().orderBackupEnds()), venue.placement());
         }
         if (orderer != null) {
             orderer.tick(wiring, haveLanesMoved());

@@ -63,8 +63,9 @@ final class Orderer {
     private final FeedbackCursors ignored = new FeedbackCursors(List.of());
     private final Decoder payload = new Decoder();
     private final ArrayDeque<Mark> uncommitted = new ArrayDeque<>();
-    // Of the open entry: its batches' stamps, and the number of sources after it.
+    // Of the open entry: its batches' stamps and copies, and the number of sources after it.
     private final List<Long> taken = new ArrayList<>();
+    private final Encoder copies = new Encoder();
     private int sourceCount;
 
     /** By source whose backlog is awaited, until when. */
@@ -240,7 +241,7 @@ final class Orderer {
         boolean hasWork = false;
         for (int lane = 0; lane < lanes; lane++) {
             Decoder slice = next.slice(lane);
-            if (slice.hasRemaining() && !SliceReader.isMarker(slice)) {
+            if (BatchCopies.isPassedOn(slice)) {
                 if (late && lane < wiring.shards()) {
                     new SliceWriter(entry.slice(lane)).late();
                 }
@@ -295,6 +296,7 @@ final class Orderer {
         Cursor end = stream.entryEnd();
         entry.cursor(source, end.position() - state.feedback.position(source), end.chain());
         taken.add(stream.stamp());
+        BatchCopies.write(stream.entry(), stream.position(), end, next, entry, copies);
         sourceCount = Math.max(sourceCount, source + 1);
         int forked = SliceReader.forkedPartition(next.slice(0));
         if (forked != SliceReader.NO_FORK) {
@@ -307,8 +309,9 @@ final class Orderer {
     private void append(long micros, int source) {
         long stamp = Stamp.next(log.lastStamp(), micros, source);
         long epoch = leader.epoch();
-        OrderMachine.writeBody(taken, sourceCount, entry.body);
+        OrderMachine.writeBody(taken, copies, sourceCount, entry.body);
         taken.clear();
+        copies.clear();
         entry.body.raw(absenceRecords);
         absenceRecords.clear();
         Encoder whole = entry.finish(epoch, log.log.end() - log.commit());

@@ -397,10 +397,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean narrow(long stamp, Decoder payload, int lane) {
-        if (lane == StreamSpec.SLICES) {
-            BatchReader.dropBody(payload);
-            return true;
-        }
         return directories.narrow(stamp, payload, lane);
     }
 

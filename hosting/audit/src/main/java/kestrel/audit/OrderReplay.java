@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import kestrel.replication.BatchCopies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,10 @@ final class OrderReplay implements AutoCloseable {
                 int source = Stamp.partition(stamp);
                 Cursor before = cursors.cursor(source);
                 replay.before(stamp);
+                List<BatchCopies.Copy> copies = BatchCopies.in(replay.stored.payload());
                 entry.read(replay.stored.payload(), cursors);
                 if (!before.equals(cursors.cursor(source)) && check.isKept(source, before)) {
-                    check.compare(source, before, cursors.cursor(source), entry);
+                    check.compare(source, before, cursors.cursor(source), entry, copies);
                 }
                 machine.apply(stamp, entry);
             }
@@ -83,11 +85,16 @@ final class OrderReplay implements AutoCloseable {
                                 .reduce(1, Math::max));
     }
 
-    private void compare(int source, Cursor before, Cursor after, BatchReader entry) {
+    private void compare(int source, Cursor before, Cursor after, BatchReader entry, List<BatchCopies.Copy> copies) {
         Entries batches = sources.computeIfAbsent(source, _ -> cut.read(ServiceNames.funds(source), before));
         String batch = "the batch of " + ServiceNames.funds(source) + " at position " + before.position();
         if (!batches.next() || !batches.cursor().equals(after)) {
             throw new Violation("it does not go on with " + batch);
+        }
+        if (copies.stream()
+                .noneMatch(copy -> copy.end().equals(after)
+                        && StoredLog.sameBytes(new Decoder().wrap(copy.payload()), batches.payload()))) {
+            throw new Violation("it has no true copy of " + batch);
         }
         original.read(batches.payload(), ignored);
         for (int lane = 0; lane < cut.survey().listing().lanes(); lane++) {

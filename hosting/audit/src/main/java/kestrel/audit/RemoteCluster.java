@@ -1,5 +1,7 @@
 package kestrel.audit;
 
+import java.util.function.ToLongFunction;
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +35,6 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.FolderDisk;
 import kestrel.runtime.LoopThread;
@@ -96,14 +97,23 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
 
     @Override
     public Survey currentSurvey() {
+        return currentSurvey(_ -> true, Survey::committedStamp);
+    }
+
+    /** The same for some of the {@link Wiring#groups}, while the others are away. */
+    public Survey currentSurvey(List<Integer> groups) {
+        return currentSurvey(groups::contains, survey -> survey.committedStamp(groups));
+    }
+
+    private Survey currentSurvey(IntPredicate needed, ToLongFunction<Survey> committed) {
         // Fails at once if nothing runs.
         var _ = survey();
-        long told = ToldStamp.await(loop, inspector, Accounts.all());
+        long told = ToldStamp.await(loop, inspector, needed);
         Patience patience = new Patience(Patience.RECOVERY);
         do {
             loop.post(() -> inspector.demand(told));
             Survey survey = survey();
-            if (survey.committedStamp() >= told) {
+            if (committed.applyAsLong(survey) >= told) {
                 return survey;
             }
         } while (patience.waitMore(""));

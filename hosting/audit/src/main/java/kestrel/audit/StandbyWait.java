@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.cluster.CommandException;
@@ -65,7 +66,9 @@ final class StandbyWait {
         if (venue != null && !appliesTo(venue)) {
             return false;
         }
-        for (String member : inspector.spec().members(0)) {
+        // The ledger has the stamps of the lanes' input.
+        int input = venue != null && venue.listing().partitions() > 1 ? ClusterSpec.ORDER : 0;
+        for (String member : inspector.spec().members(input)) {
             inspector.call(member, MessageType.ASK_STANDBY_HAS, new Encoder(0), said -> {
                 if (said != null) {
                     lastingStamp.accumulateAndGet(StandbyHas.read(said).stamp(), Math::max);

@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,11 +83,16 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
 
     /** The latest stamp that every funds partition and any order log has committed, or zero while one has no leader or is forking. */
     public long committedStamp() {
+        return committedStamp(wiring.groups());
+    }
+
+    /** The same for some of the {@link Wiring#groups}. */
+    public long committedStamp(List<Integer> groups) {
         if (wiring.partitions() > listing().partitions()) {
             return 0;
         }
         long stamp = Long.MAX_VALUE;
-        for (int partition : wiring.groups()) {
+        for (int partition : groups) {
             List<Copy> members = copies(ServiceNames.funds(partition));
             if (!isOfStandby() && members.stream().noneMatch(this::leads)) {
                 return 0;
@@ -98,6 +104,17 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
             stamp = Math.min(stamp, committed);
         }
         return stamp;
+    }
+
+    /** Whether it is a partition that the others go on without, since fewer than two of its members answer. */
+    public boolean isAway(int group) {
+        return wiring.hasOrderLog()
+                && group != ClusterSpec.ORDER
+                && wiring.spec().members(group).stream().filter(processes::containsKey).count() < 2;
+    }
+
+    public List<Integer> presentGroups() {
+        return wiring.groups().stream().filter(group -> !isAway(group)).toList();
     }
 
     /** The latest stamp that the lanes' input has committed. With an order log, some partitions have not passed it. */

@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import java.util.function.IntPredicate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,14 @@ final class ToldStamp {
      * told is in the order log. So a partition that is away is waited for only if it has any of the accounts, whose transfers may not be.
      */
     static long await(LoopThread loop, Inspector inspector, Accounts needed) {
+        return await(loop, inspector, partition -> {
+            Venue venue = Objects.requireNonNull(inspector.venue());
+            return needed.mayBeIn(partition, venue.listing()) || needed.mayBeIn(partition, venue.ownership());
+        });
+    }
+
+    /** @param needed the partitions that are waited for */
+    static long await(LoopThread loop, Inspector inspector, IntPredicate needed) {
         Patience patience = new Patience(Patience.RECOVERY);
         do {
             List<CompletableFuture<Long>> asked = loop.call(() -> IntStream.range(0, partitions(inspector))
@@ -105,13 +114,9 @@ final class ToldStamp {
         return venue == null ? 0 : venue.ownership().partitions();
     }
 
-    private static CompletableFuture<Long> askPartition(Inspector inspector, int partition, Accounts needed) {
-        Venue venue = Objects.requireNonNull(inspector.venue());
+    private static CompletableFuture<Long> askPartition(Inspector inspector, int partition, IntPredicate needed) {
         CompletableFuture<Long> answer = new ToldStamp().ask(inspector, partition);
-        boolean isNeeded = partitions(inspector) == 1
-                || needed.mayBeIn(partition, venue.listing())
-                || needed.mayBeIn(partition, venue.ownership());
-        return isNeeded
+        return partitions(inspector) == 1 || needed.test(partition)
                 ? answer
                 : answer.completeOnTimeout(0L, AWAY_MILLIS, TimeUnit.MILLISECONDS)
                         .thenApply(stamp -> stamp == 0 ? AWAY : stamp);

@@ -99,6 +99,7 @@ public final class Cluster implements AutoCloseable {
 
     private void start(Collection<String> names, Duration timeout, Predicate<ProcessState> isReady) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        OneStopUpgrade.begin(folder);
         names.forEach(processes::forgetExit);
         Progress progress = new Progress("waiting for", 0);
         while (true) {

@@ -1,5 +1,7 @@
 package kestrel.operations;
 
+import kestrel.log.Cursor;
+import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,10 +155,8 @@ public final class ArchivedBackups {
 
     /** A sentence for each of the latest backups that is damaged, in the archive as this host sees it. */
     public static List<String> damaged(ClusterFolder cluster) {
-        ArchivePlace own = new ArchivePlace(cluster);
-        Path place = own.bucket().isPresent() ? own.file() : cluster.archiveDir();
-        BackupShelf shelf =
-                new BackupShelf(own.bucket().<Disk>map(own::disk).orElseGet(() -> FolderDisk.readOnlyCopies(place)));
+        Path place = ownPlace(cluster);
+        BackupShelf shelf = ownShelf(cluster);
         List<Item> finished = shelf.finished();
         List<Item> latest = finished.stream().limit(BackupPins.KEPT).toList();
         Map<String, String> damage = new TreeMap<>();
@@ -173,6 +173,30 @@ public final class ArchivedBackups {
                 .map(found -> "the archive's " + found.getKey() + " cannot be restored, so take two new backups: "
                         + found.getValue())
                 .toList();
+    }
+
+    /** Gives the work the folder of the latest sound backup in this host's archive. Empty if that has none. */
+    static <T> Optional<T> withLatest(ClusterFolder cluster, Function<Path, T> work) {
+        BackupShelf shelf = ownShelf(cluster);
+        for (Item item : shelf.finished()) {
+            Optional<T> done = inFolder(ownPlace(cluster), shelf, item, backup ->
+                    BackupCheck.damage(backup).isPresent() ? Optional.empty() : Optional.of(work.apply(backup)));
+            if (done.isPresent()) {
+                return done;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Path ownPlace(ClusterFolder cluster) {
+        ArchivePlace own = new ArchivePlace(cluster);
+        return own.bucket().isPresent() ? own.file() : cluster.archiveDir();
+    }
+
+    private static BackupShelf ownShelf(ClusterFolder cluster) {
+        ArchivePlace own = new ArchivePlace(cluster);
+        return new BackupShelf(
+                own.bucket().<Disk>map(own::disk).orElseGet(() -> FolderDisk.readOnlyCopies(cluster.archiveDir())));
     }
 
     /** @param place the archive's folder, or the file that names its bucket */
@@ -192,9 +216,9 @@ public final class ArchivedBackups {
 
     /** Has funds keep the log that follows them. Members that do not answer hear of it from the others. */
     static void pin(Site site, List<String> twins, List<Manifest> finished) {
+        boolean hasOrderLog = site.survey().wiring().hasOrderLog();
         BackupPins pins = new BackupPins(finished.stream()
-                .flatMap(backup -> twins.stream()
-                        .map(twin -> new BackupPins.Pin(twin, backup.note().ends())))
+                .flatMap(backup -> twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::end, hasOrderLog)))
                 .toList());
         site.await("funds to keep what follows the backup", () -> {
             Survey survey = site.survey();
@@ -203,8 +227,8 @@ public final class ArchivedBackups {
                             .call(member, MessageType.PIN_BACKUPS, pins.write(), Decoder::flag)
                             .orElse(false);
             return Site.unless(
-                    IntStream.range(0, survey.wiring().venue().listing().partitions())
-                            .mapToObj(survey.wiring().spec()::members)
+                    survey.presentGroups().stream()
+                            .map(survey.wiring().spec()::members)
                             .allMatch(members -> members.stream().filter(saves).count() > members.size() / 2),
                     "too few members have noted it");
         });
@@ -216,11 +240,8 @@ public final class ArchivedBackups {
      */
     static void pinStart(Site site, List<String> twins, Manifest backup) {
         if (site.folder.spec().tuning().recordMicros() == 0) {
-            List<Long> starts = backup.fundsParts().stream()
-                    .map(part -> part.start().position())
-                    .toList();
             BackupPins pin = new BackupPins(twins.stream()
-                    .map(twin -> new BackupPins.Pin(BackupPins.STARTS + twin, starts))
+                    .flatMap(twin -> pins(BackupPins.STARTS + twin, backup, Manifest.Part::start, backup.orderPart().isPresent()))
                     .toList());
             Survey survey = site.survey();
             backup.fundsParts().stream()
@@ -230,11 +251,22 @@ public final class ArchivedBackups {
         }
     }
 
+    /** A backup from before the order log needs all of that. */
+    private static Stream<BackupPins.Pin> pins(
+            String name, Manifest backup, Function<Manifest.Part, Cursor> place, boolean hasOrderLog) {
+        BackupPins.Pin partitions = new BackupPins.Pin(
+                name, backup.partitionParts().stream().map(place).map(Cursor::position).toList());
+        long inOrderLog = backup.orderPart().map(place).orElse(Cursor.START).position();
+        return hasOrderLog
+                ? Stream.of(partitions, new BackupPins.Pin(BackupPins.ORDER + name, List.of(inOrderLog)))
+                : Stream.of(partitions);
+    }
+
     /** A server has no operator's key, so it asks the leader as a peer. */
     private static void announce(Site site, NoteBackup note) {
         site.await("funds to log the backup", () -> {
             Survey survey = site.survey();
-            boolean isNoted = survey.isOfStandby()
+            boolean isNoted = survey.isOfStandby() || survey.isAway(0)
                     || survey.wiring().venue().placement().backups().contains(note.ends());
             if (!isNoted) {
                 Encoder ends = new Encoder();

@@ -28,11 +28,10 @@ import kestrel.protocol.History;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
-import kestrel.protocol.Stamp;
 import kestrel.protocol.operate.SplitPartition;
+import kestrel.replication.BatchCopies;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
-import kestrel.replication.OrderMachine;
 import kestrel.replication.Reliance;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,11 @@ final class ArchivedLogs {
         private long handoverStamp;
         private Remainder remainder = Remainder.NOTHING;
 
-        private Stretch(Cursor from, long wholeStamp) {
+        /** The place in the order log from which its copies carry this stretch on, if they do. */
+        private @Nullable Cursor copiedFrom;
+
+        private Stretch(Cursor from, long wholeStamp, boolean ordered) {
+            this.ordered = ordered;
             end = from;
             firstStamp = wholeStamp;
             stamp = wholeStamp;
@@ -163,16 +166,11 @@ final class ArchivedLogs {
         Map<Integer, Stretch> stretches = new TreeMap<>();
         NavigableMap<Integer, Fork> forks = new TreeMap<>();
         for (int partition = 0; partition < ends.size(); partition++) {
-            stretches.put(
-                    partition, follow(partition, ends.get(partition), stamp, orderEnd != null, transferLane, forks));
+            stretches.put(partition, new Stretch(ends.get(partition), stamp, orderEnd != null));
         }
-        for (var next = forks.firstEntry(); next != null; next = forks.higherEntry(next.getKey())) {
-            Fork fork = next.getValue();
-            long first = Split.firstStamp(fork.stamp, fork.partition, !fork.ordered);
-            stretches.put(fork.partition, follow(fork.partition, fork.end, first, fork.ordered, transferLane, forks));
-        }
+        List.copyOf(stretches.keySet()).forEach(partition -> follow(partition, transferLane, stretches, forks));
         long reached = stretches.values().stream().anyMatch(one -> one.ordered)
-                ? followOrderLog(orderEnd, stamp, transferLane, stretches)
+                ? followOrderLog(orderEnd, stamp, transferLane, stretches, forks)
                 : stretches.values().stream().mapToLong(Stretch::stamp).min().orElseThrow();
         NavigableSet<Long> histories = new TreeSet<>(List.of(History.UNKNOWN, history));
         stretches.values().forEach(one -> histories.addAll(one.restores.keySet()));
@@ -193,34 +191,46 @@ final class ArchivedLogs {
     }
 
     /**
-     * Adds the order log's stretch, and returns the stamp up to which it names only batches that the partitions' stretches have.
-     * So a partition that had been away for long costs the others nothing.
+     * Adds the order log's stretch, and from it the batches that a partition's own archive lacks. Returns the stamp up to which it names
+     * only batches that the partitions' stretches have. So a partition that was lost costs the others nothing.
      */
-    private long followOrderLog(@Nullable Cursor from, long stamp, int transferLane, Map<Integer, Stretch> stretches) {
+    private long followOrderLog(
+            @Nullable Cursor from,
+            long stamp,
+            int transferLane,
+            Map<Integer, Stretch> stretches,
+            Map<Integer, Fork> forks) {
         long begun =
                 stretches.values().stream().mapToLong(one -> one.handoverStamp).reduce(stamp, Math::max);
-        long[] covered = {
-            stretches.values().stream()
-                    .filter(one -> !one.ordered)
-                    .mapToLong(Stretch::stamp)
-                    .min()
-                    .orElse(Long.MAX_VALUE)
-        };
-        Stretch order = new Stretch(from == null ? Cursor.START : from, begun);
+        long[] covered = {Long.MAX_VALUE};
+        Stretch order = new Stretch(from == null ? Cursor.START : from, begun, false);
         read(ClusterSpec.ORDER, order.end, Long.MAX_VALUE, (entryStamp, payload, after) -> {
-            var _ = order.add(entryStamp, payload, after, transferLane);
-            for (long batchStamp : OrderMachine.batchStamps(order.batch.body())) {
-                Stretch source = stretches.get(Stamp.partition(batchStamp));
-                if (source == null || source.stamp < batchStamp) {
+            for (BatchCopies.Copy copy : BatchCopies.in(payload)) {
+                Stretch source = stretches.get(copy.partition());
+                if (source != null && copy.start() == source.end.position()) {
+                    source.copiedFrom = Objects.requireNonNullElse(source.copiedFrom, order.end);
+                    taker(copy.partition(), transferLane, stretches, forks)
+                            .take(copy.stamp(), new Decoder().wrap(copy.payload()), copy.end());
+                }
+                if (source == null
+                        || source.stamp < copy.stamp()
+                        || source.end.position() < copy.end().position()) {
                     covered[0] = Math.min(covered[0], entryStamp - 1);
                 }
             }
+            var _ = order.add(entryStamp, payload, after, transferLane);
         });
+        // A partition's own archive may go on after a gap that has now been filled.
+        List.copyOf(stretches.keySet()).forEach(partition -> follow(partition, transferLane, stretches, forks));
+        long unordered = stretches.values().stream()
+                .filter(one -> !one.ordered)
+                .mapToLong(Stretch::stamp)
+                .reduce(Long.MAX_VALUE, Math::min);
         // It has no work of its own, and none of it is kept beyond the stamp returned.
         order.workStamp = 0;
         order.reliesOnAll = 0;
         stretches.put(ClusterSpec.ORDER, order);
-        return Math.min(covered[0], order.stamp);
+        return Math.min(Math.min(covered[0], unordered), order.stamp);
     }
 
     private static Set<Integer> tagsOf(Set<Long> histories) {
@@ -270,17 +280,25 @@ final class ArchivedLogs {
         return before[0];
     }
 
-    private Stretch follow(
-            int partition, Cursor from, long stamp, boolean ordered, int transferLane, Map<Integer, Fork> forks) {
-        Stretch stretch = new Stretch(from, stamp);
-        stretch.ordered = ordered;
-        read(partition, from, Long.MAX_VALUE, (entryStamp, payload, after) -> {
-            int forked = stretch.add(entryStamp, payload, after, transferLane);
+    /** Takes a partition's stretch as far as its own archive goes. */
+    private void follow(int partition, int transferLane, Map<Integer, Stretch> stretches, Map<Integer, Fork> forks) {
+        Cursor from = Objects.requireNonNull(stretches.get(partition)).end;
+        read(partition, from, Long.MAX_VALUE, taker(partition, transferLane, stretches, forks));
+    }
+
+    /** Adds entries to a partition's stretch, and follows each partition that forks from it. */
+    private Backup.Sink taker(
+            int partition, int transferLane, Map<Integer, Stretch> stretches, Map<Integer, Fork> forks) {
+        Stretch stretch = Objects.requireNonNull(stretches.get(partition));
+        return (stamp, payload, after) -> {
+            int forked = stretch.add(stamp, payload, after, transferLane);
             if (forked != SliceReader.NO_FORK) {
-                forks.put(forked, new Fork(forked, partition, entryStamp, after, stretch.ordered));
+                forks.put(forked, new Fork(forked, partition, stamp, after, stretch.ordered));
+                long first = Split.firstStamp(stamp, forked, !stretch.ordered);
+                stretches.put(forked, new Stretch(after, first, stretch.ordered));
+                follow(forked, transferLane, stretches, forks);
             }
-        });
-        return stretch;
+        };
     }
 
     /** Hands over the entries after a cursor, up to a stamp, and returns where they end. */
@@ -290,12 +308,36 @@ final class ArchivedLogs {
 
     /** The same, for entries that {@link #reach} has found. It fails if they are no longer there. */
     void readAgain(Reach reach, int partition, Cursor from, long stamp, Backup.Sink sink) {
+        Stretch stretch = Objects.requireNonNull(reach.stretches.get(partition));
         Stop stop = readUntilStop(partition, from, stamp, sink);
-        Cursor end = Objects.requireNonNull(reach.stretches.get(partition)).end;
+        if (!stop.passedStamp && stretch.copiedFrom != null) {
+            stop = readCopies(partition, stretch.copiedFrom, stop.at, stamp, sink);
+            stop = stop.passedStamp ? stop : readUntilStop(partition, stop.at, stamp, sink);
+        }
+        Cursor end = stretch.end;
         if (!stop.passedStamp && stop.at.position() < end.position()) {
             throw new CommandException("the archive of " + ServiceNames.funds(partition)
                     + " can no longer be read at position " + stop.at.position() + "; run this again");
         }
+    }
+
+    /** Goes on with a partition's log from the order log's copies. */
+    private Stop readCopies(int partition, Cursor inOrderLog, Cursor from, long stamp, Backup.Sink sink) {
+        Stop[] stop = {new Stop(from, false)};
+        read(ClusterSpec.ORDER, inOrderLog, Long.MAX_VALUE, (_, payload, _) -> {
+            for (BatchCopies.Copy copy : BatchCopies.in(payload)) {
+                if (copy.partition() != partition || copy.start() != stop[0].at.position()) {
+                    continue;
+                }
+                if (copy.stamp() > stamp) {
+                    stop[0] = new Stop(stop[0].at, true);
+                } else {
+                    sink.take(copy.stamp(), new Decoder().wrap(copy.payload()), copy.end());
+                    stop[0] = new Stop(copy.end(), false);
+                }
+            }
+        });
+        return stop[0];
     }
 
     private Stop readUntilStop(int partition, Cursor from, long stamp, Backup.Sink sink) {

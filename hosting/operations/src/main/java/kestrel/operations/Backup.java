@@ -1,5 +1,7 @@
 package kestrel.operations;
 
+import kestrel.pipeline.spec.ClusterSpec;
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +70,8 @@ public final class Backup {
     /** The archive that the backup is written into, if it is. */
     private @Nullable Disk archive;
 
+    private @Nullable AbsentPartitions absent;
+
     private final Map<String, SnapshotHeader> headers = new LinkedHashMap<>();
     private final Set<String> withSnapshot = new HashSet<>();
     private final List<Manifest.Part> parts = new ArrayList<>();
@@ -94,6 +98,9 @@ public final class Backup {
             ArchivedBackups.pin(site, List.of(BackupPins.ELSEWHERE), List.of(manifest));
             return manifest;
         }
+        if (site.survey().isAway(0)) {
+            return manifest;
+        }
         try {
             // The logs are still held, so all that follows the backup is there to be archived.
             site.operate(manifest.note());
@@ -108,9 +115,36 @@ public final class Backup {
 
     /** Tells the cluster nothing. With an archive, in which the path must lie, it leaves out the keys and what that has of the ledger. */
     static Manifest copy(Site site, Path path, @Nullable Path earlier, @Nullable Disk archive) {
-        site.await("funds leaders", () -> Site.unless(site.survey().committedStamp() > 0, "a partition has none"));
+        List<Integer> present = new ArrayList<>();
+        site.await("funds leaders", () -> {
+            Survey survey = site.survey();
+            present.clear();
+            present.addAll(survey.presentGroups());
+            return Site.unless(survey.committedStamp(present) > 0, "a partition has none");
+        });
+        List<Integer> away = site.survey().wiring().groups().stream()
+                .filter(group -> !present.contains(group))
+                .toList();
+        if (away.isEmpty()) {
+            return copy(site, path, earlier, archive, null);
+        }
+        String names = away.stream().map(ServiceNames::funds).collect(Collectors.joining(" and "));
+        Progress.say("the members of " + names + " are away, so the backup has their accounts as the order log knows them");
+        return ArchivedBackups.withLatest(
+                        site.folder,
+                        base -> copy(site, path, earlier, archive, new AbsentPartitions(site, away, base)))
+                .orElseThrow(() -> new CommandException("the members of " + names
+                        + " are away, and this host's archive has no backup with their accounts; see kestrel status"));
+    }
+
+    private static Manifest copy(
+            Site site, Path path, @Nullable Path earlier, @Nullable Disk archive, @Nullable AbsentPartitions absent) {
         Backup backup = new Backup(site, path);
         backup.archive = archive;
+        backup.absent = absent;
+        List<Integer> present = backup.wiring.groups().stream()
+                .filter(group -> !backup.isAbsent(ServiceNames.funds(group)))
+                .toList();
         return backup.orDelete(() -> {
             backup.fetchSnapshots((_, _) -> true);
             if (earlier != null) {
@@ -119,7 +153,7 @@ public final class Backup {
             // Every batch up to one stamp is a closed set: no result in it comes from a later batch of any partition.
             // It is asked for after the snapshots, since settlement's has passed entries that are later than its own
             // stamp.
-            Survey survey = site.remote.currentSurvey();
+            Survey survey = site.remote.currentSurvey(present);
             long stamp = LongStream.concat(
                             backup.headers.values().stream().mapToLong(SnapshotHeader::stamp),
                             backup.wiring.groups().stream()
@@ -129,20 +163,24 @@ public final class Backup {
                     .orElseThrow();
             site.await("every partition to commit", () -> {
                 site.demand(stamp);
-                return Site.unless(site.survey().committedStamp() >= stamp, "one has no leader, or is behind");
+                return Site.unless(site.survey().committedStamp(present) >= stamp, "one has no leader, or is behind");
             });
             Survey after = site.survey();
             return backup.finish(
                     backup.wiring.groups().stream()
-                            .map(partition -> new Prefix(
-                                    furthest(after, ServiceNames.funds(partition))
-                                            .status()
-                                            .end(),
+                            // An absent partition is read from the order log.
+                            .map(group -> present.contains(group) ? group : ClusterSpec.ORDER)
+                            .map(group -> new Prefix(
+                                    furthest(after, ServiceNames.funds(group)).status().end(),
                                     List.of()))
                             .toList(),
                     stamp,
                     stamp);
         });
+    }
+
+    private boolean isAbsent(String service) {
+        return absent != null && absent.includes(service);
     }
 
     static Survey.Copy furthest(Survey survey, String service) {
@@ -267,6 +305,22 @@ public final class Backup {
     }
 
     private void fetchSnapshot(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
+        boolean isThere = absent != null && absent.includes(service)
+                ? absent.copySnapshot(service, path)
+                : fetchNewest(survey, service, usable);
+        if (isThere) {
+            headers.put(service, SnapshotFile.header(root, Manifest.snapshotPath(root, service)));
+            withSnapshot.add(service);
+        } else {
+            int inputs = service.equals(ServiceNames.SETTLEMENT)
+                    ? wiring.venue().listing().lanes()
+                    : partitions;
+            headers.put(service, SnapshotHeader.empty(inputs));
+        }
+    }
+
+    /** Returns false if no copy has one that is usable. */
+    private boolean fetchNewest(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
         Survey.Copy holder = furthest(survey, service);
         Snapshots.Kept best = null;
         for (Survey.Copy copy : survey.copies(service)) {
@@ -277,18 +331,10 @@ public final class Backup {
                 }
             }
         }
-        if (best == null) {
-            headers.put(
-                    service,
-                    SnapshotHeader.empty(
-                            service.equals(ServiceNames.SETTLEMENT)
-                                    ? wiring.venue().listing().lanes()
-                                    : partitions));
-        } else {
+        if (best != null) {
             site.remote.fetch(holder, best.number(), root, Manifest.snapshotPath(root, service));
-            headers.put(service, SnapshotFile.header(root, Manifest.snapshotPath(root, service)));
-            withSnapshot.add(service);
         }
+        return best != null;
     }
 
     /** Grows with every entry that a service takes, whether or not that has anything for it. */
@@ -325,7 +371,11 @@ public final class Backup {
                     batch.read(payload, feedback);
                 }
             };
-            read(service, from, prefix.end(), stamp, sink);
+            if (absent != null && absent.includes(service)) {
+                absent.read(input, from, prefix.end(), stamp, sink);
+            } else {
+                read(service, from, prefix.end(), stamp, sink);
+            }
             prefix.tail().stream()
                     .filter(held -> held.stamp() <= stamp)
                     .forEach(held -> sink.take(held.stamp(), new Decoder().wrap(held.payload()), held.after()));
@@ -382,13 +432,18 @@ public final class Backup {
 
     /** Reads a log up to a position that some copy has reached, or up to a stamp if that comes first. */
     static void read(Site site, String service, Cursor from, long end, long stamp, Sink sink) {
+        read(site, service, StreamSpec.WHOLE, from, end, stamp, sink);
+    }
+
+    /** @param lane one of {@link StreamSpec}'s for whole entries */
+    static void read(Site site, String service, int lane, Cursor from, long end, long stamp, Sink sink) {
         if (from.position() >= end) {
             return;
         }
         Survey survey = site.survey();
         furthest(survey, service);
         Progress progress = new Progress("reading " + service, end - from.position());
-        try (Entries entries = site.remote.read(survey.copies(service), StreamSpec.WHOLE, from, Long.MAX_VALUE)) {
+        try (Entries entries = site.remote.read(survey.copies(service), lane, from, Long.MAX_VALUE)) {
             for (long position = from.position();
                     position < end && entries.next() && entries.stamp() <= stamp;
                     position = entries.cursor().position()) {

@@ -64,9 +64,12 @@ public record Manifest(
 
     /** Where each partition's log ends. */
     List<Cursor> fundsEnds() {
+        return partitionParts().stream().map(Part::end).toList();
+    }
+
+    List<Part> partitionParts() {
         return fundsParts().stream()
                 .filter(part -> !part.service().equals(ServiceNames.ORDER))
-                .map(Part::end)
                 .toList();
     }
 

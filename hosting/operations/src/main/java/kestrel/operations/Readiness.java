@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.cluster.OneStopUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,7 @@ public final class Readiness {
 
     /** A gateway whose link has yet to open would pass for one that holds no lease. */
     private static UnloggedPermits begin(Site site) {
+        OneStopUpgrade.requireStopped(site.folder);
         site.remote.reach(process -> process.role() == Role.GATEWAY);
         return new UnloggedPermits(site);
     }

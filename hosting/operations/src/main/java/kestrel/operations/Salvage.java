@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.replication.BatchCopies;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -126,6 +127,7 @@ public final class Salvage {
                         "stop the gateways first, or the other partitions go on acknowledging what would be lost");
             }
             if (wiring.hasOrderLog()) {
+                damaged.replaceAll(one -> one.partition() == ClusterSpec.ORDER ? one : withOrdered(one));
                 compareOrderLog();
             }
             IntStream.rangeClosed(0, wiring.shards()).forEach(this::compare);
@@ -253,6 +255,33 @@ public final class Salvage {
 
     private Prefix prefix(int group) {
         return prefixes.get(wiring.groups().indexOf(group));
+    }
+
+    /** The order log has a copy of each batch that it took. Those had committed, so they overrule the survivor's tail, and may go on past it. */
+    private Damaged withOrdered(Damaged one) {
+        Prefix own = prefix(one.partition());
+        List<Prefix.Held> tail = new ArrayList<>(own.tail());
+        read(ClusterSpec.ORDER, derived.earliest(ServiceNames.ORDER).output(), (_, payload, _) -> BatchCopies.in(payload)
+                .stream()
+                .filter(copy -> copy.partition() == one.partition() && copy.start() >= own.end())
+                .forEach(copy -> graft(copy, own.end(), tail)));
+        prefixes.set(one.partition(), new Prefix(own.end(), tail));
+        long lastStamp = tail.isEmpty() ? one.lastStamp() : tail.getLast().stamp();
+        return new Damaged(one.partition(), one.survivor(), one.commitStamp(), lastStamp);
+    }
+
+    /** Puts a batch in the place of all that follows its start, unless the tail has it or does not lead to it. */
+    private static void graft(BatchCopies.Copy copy, long tailStart, List<Prefix.Held> tail) {
+        int before = tail.size();
+        while (before > 0 && tail.get(before - 1).after().position() > copy.start()) {
+            before--;
+        }
+        long reached = before == 0 ? tailStart : tail.get(before - 1).after().position();
+        if (reached == copy.start()
+                && (before == tail.size() || !tail.get(before).after().equals(copy.end()))) {
+            tail.subList(before, tail.size()).clear();
+            tail.add(new Prefix.Held(copy.stamp(), copy.payload(), copy.end()));
+        }
     }
 
     /** The damaged logs that the lanes read themselves, and so bear witness to. */

@@ -77,6 +77,7 @@ public final class Site implements AutoCloseable {
     /** For an action that needs other changes first. */
     static void requireFit(Operation operation, Venue venue) {
         try {
+            operation.requireActive(venue.rulebook());
             var _ = operation.applyTo(venue);
         } catch (Declined e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);

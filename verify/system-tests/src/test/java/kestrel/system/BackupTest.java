@@ -185,6 +185,25 @@ class BackupTest {
     }
 
     @Test
+    void aForcedRecoveryOfAPartitionUndoesNothingThatTheOrderLogHas() throws IOException {
+        String all;
+        try (TestCluster cluster = new TestCluster(files.resolve("old"), "--partitions=2", NO_RECORD)) {
+            cluster.upAndFund();
+            cluster.succeed("ready-to-stop", "funds-5");
+            cluster.handle.processes().stop(List.of("funds-5"));
+            cluster.trade(200);
+            all = cluster.succeed("trades");
+            loseDisks(cluster, List.of("funds-3", "funds-4"));
+
+            assertThat(forceRecover(cluster)).as("only the heading").hasSize(1);
+        }
+        try (TestCluster restored = restore("saved", "restored")) {
+            assertThat(restored.succeed("trades")).isEqualTo(all).contains("-USD,1,");
+            restored.succeed("audit");
+        }
+    }
+
+    @Test
     void aForcedRecoveryListsAmountsInAnAssetAndAPairWhoseListingIsLost() throws IOException {
         Path gold = Files.writeString(files.resolve("gold.csv"), "account,asset,amount\n1,GOLD,2.5\n");
         Path offer = Files.writeString(files.resolve("offer.csv"), """

@@ -1,5 +1,8 @@
 package kestrel.system;
 
+import kestrel.replication.BatchCopies;
+import kestrel.log.Entry;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -72,8 +75,17 @@ class RestoreTest {
             assertHoldsAndTrades(restored, trades);
         }
 
-        // This leaves the logs where the fork has been made, and clients have not heard of it.
+        // The order log has all of its batches, with the one at which the next partition forks.
         ClusterFolder.deleteTree(files.resolve("old/archive/funds-1"));
+        assertThat(restore("copied").err()).doesNotContain("left out", "a gap");
+        try (TestCluster restored = open("copied")) {
+            restored.succeed("up");
+            assertThat(restored.succeed("trades")).isEqualTo(trades);
+            restored.succeed("audit");
+        }
+
+        // This leaves the logs where the fork has been made, and clients have not heard of it.
+        cutArchive("funds-order", entry -> BatchCopies.in(entry.payload()).stream().anyMatch(copy -> copy.partition() == 1));
         assertThat(restore("forked").err()).contains("the archive of funds-1 ends at", "are left out");
         try (TestCluster restored = open("forked")) {
             assertThat(restored.folder.spec().groups()).containsExactly(0, 1, ClusterSpec.ORDER);
@@ -116,6 +128,45 @@ class RestoreTest {
             restored.succeed("up");
             assertThat(restored.succeed("ledger")).contains(",payout");
             restored.succeed("audit");
+        }
+    }
+
+    @Test
+    void aPartitionThatIsLostBeforeItsLastBatchesAreArchivedCostsTheOthersNothing() throws IOException {
+        String trades;
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2", "--set=backup_interval_ms=0")) {
+            old.upAndFund();
+            old.succeed("backup");
+            old.trade(200);
+            List<String> before = old.succeed("trades").lines().toList();
+            try (BlockingClient client = connect(old)) {
+                Listing listing = client.venue().listing();
+                long account = listing.partitionOf(1) == 0 ? 1 : 2;
+                old.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
+                cutArchive("funds-1", Long.parseLong(column(before.get(1), TIME)));
+                int pair = listing.pairs().getFirst().id();
+                client.send(new Request().limit(account, 999_998, pair, Side.BUY, TimeInForce.GTC, 10_000, 100), 0);
+                client.send(new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.GTC, 10_000, 100), 0);
+                client.drain();
+                client.transfer(new TransferBatch("payout", List.of(new Call.Transfers.Row(account, 0, -1))), _ -> {});
+            }
+            trades = old.succeed("trades");
+            assertThat(trades.lines()).hasSizeGreaterThan(before.size());
+            assertThat(old.run("backup", "--to=" + files.resolve("backup")).err())
+                    .contains("funds-1 are away");
+            old.succeed("down");
+        }
+
+        Invocation.in(files.resolve("archived"), "restore", "--from=" + files.resolve("old/archive"), "--drill")
+                .output();
+        restore("saved", "--no-archive", "--drill");
+
+        for (String name : List.of("archived", "saved")) {
+            try (TestCluster restored = open(name)) {
+                restored.succeed("up");
+                assertThat(restored.succeed("ledger")).contains(",payout");
+                assertHoldsAndTrades(restored, trades);
+            }
         }
     }
 
@@ -272,6 +323,11 @@ class RestoreTest {
 
     /** Leaves the old venue's archive of a log only the entries from before a time. */
     private void cutArchive(String service, long micros) throws IOException {
+        cutArchive(service, entry -> Stamp.micros(entry.stamp()) >= micros);
+    }
+
+    private void cutArchive(String service, Predicate<Entry> isFirstLost) throws IOException {
+        boolean[] isCut = {false};
         Path dir = files.resolve("old/archive").resolve(service);
         Folder log = new Folder(
                 new FolderDisk(dir),
@@ -281,7 +337,8 @@ class RestoreTest {
         for (long start : segments.starts()) {
             long[] end = {start};
             var _ = LoneFile.readSegment(log, segments.path(start), (entry, _) -> {
-                end[0] = Stamp.micros(entry.stamp()) < micros ? entry.end() : end[0];
+                isCut[0] |= isFirstLost.test(entry);
+                end[0] = isCut[0] ? end[0] : entry.end();
             });
             Path segment = dir.resolve(segments.path(start));
             if (end[0] == start) {

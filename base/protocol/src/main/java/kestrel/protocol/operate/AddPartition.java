@@ -1,5 +1,6 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Rulebook;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -26,6 +27,12 @@ public record AddPartition(int from, int added, List<Enrolment> members) impleme
     @Override
     public Kind kind() {
         return Kind.ADD_PARTITION;
+    }
+
+    /** Earlier releases have the action, but would split without an order log. */
+    @Override
+    public Rulebook since() {
+        return Rulebook.V0_7;
     }
 
     @Override

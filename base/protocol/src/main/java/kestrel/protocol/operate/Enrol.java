@@ -1,5 +1,6 @@
 package kestrel.protocol.operate;
 
+import kestrel.protocol.Rulebook;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
@@ -19,6 +20,11 @@ public record Enrol(Enrolment process) implements Operation {
     @Override
     public Kind kind() {
         return Kind.ENROL;
+    }
+
+    @Override
+    public Rulebook since() {
+        return process.role().equals(Enrolment.ORDER_ROLE) ? Rulebook.V0_7 : Operation.super.since();
     }
 
     @Override

@@ -36,6 +36,12 @@ public record NoteBackup(List<Long> ends) implements Operation {
         return venue.withPlacement(venue.placement().withBackup(ends));
     }
 
+    /** A partition that is away hears of it when it is back, and keeps more until then. */
+    @Override
+    public boolean needs(int partition, Venue after) {
+        return false;
+    }
+
     @Override
     public String describe(Listing listing) {
         return "take a backup";

@@ -78,6 +78,13 @@ public interface Operation {
         return Rulebook.V0_2;
     }
 
+    /** Declines the action unless those rules allow it. */
+    default void requireActive(Rulebook active) {
+        Declined.unless(
+                active.includes(since()),
+                "that came with release " + since().release() + ", which is not active yet; run upgrade finalize first");
+    }
+
     /** Whether it is done only once this partition has it. The shards see to what no partition needs to. */
     default boolean needs(int partition, Venue after) {
         return true;

@@ -59,7 +59,7 @@ public final class Mesh implements Agent {
     private Secrets secrets;
     private ClusterSpec filed;
     private ClusterSpec spec;
-    private VersionRange versions = VersionRange.from(Rulebook.BASE);
+    private VersionRange versions;
     private @Nullable UnknownFormatException outdated;
     private boolean superseded;
     private Whereabouts whereabouts = Whereabouts.NONE;
@@ -76,6 +76,7 @@ public final class Mesh implements Agent {
         filed = spec;
         secrets = spec.secret().get();
         this.self = self;
+        versions = spoken(Rulebook.BASE);
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
         platform.network().paceFor(spec.partitions());
@@ -144,8 +145,14 @@ public final class Mesh implements Agent {
     }
 
     /** Holds for the links that open from now on. A peer that is too old stops by itself, once it hears of the venue. */
-    void speak(VersionRange range) {
-        versions = range;
+    void speak(Rulebook active) {
+        versions = spoken(active);
+    }
+
+    /** A tool claims no more than it has heard, since the claim would stop an earlier release's processes. */
+    private VersionRange spoken(Rulebook active) {
+        Rulebook least = ownAddress().isEmpty() ? Rulebook.BASE : filed.leastRulebook();
+        return VersionRange.from(active.includes(least) ? active : least);
     }
 
     /** Throws unless both ends can read each other. A process that is itself too old stops at its next step. */

@@ -1,5 +1,6 @@
 package kestrel.pipeline.spec;
 
+import kestrel.protocol.Rulebook;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,11 @@ public record ClusterSpec(
 
     public int partitions() {
         return partitions(processes);
+    }
+
+    /** The earliest rules under which this release can run it. Several partitions need the order log. */
+    public Rulebook leastRulebook() {
+        return partitions() > 1 && !Rulebook.BASE.includes(Rulebook.V0_7) ? Rulebook.V0_7 : Rulebook.BASE;
     }
 
     /** Whether it has the members of an order log. */

@@ -91,7 +91,7 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     /** What the order log's leader follows of a partition. */
     public Input orderInput(int partition) {
         return new Input(
-                new StreamSpec(ServiceNames.funds(partition), StreamSpec.SLICES, 0, StreamSpec.TIP_NANOS),
+                new StreamSpec(ServiceNames.funds(partition), StreamSpec.WHOLE, 0, StreamSpec.TIP_NANOS),
                 members(partition, partition));
     }
 

@@ -23,8 +23,6 @@ public record StreamSpec(
     public static final int TRADES = -2;
     /** As {@link #WHOLE}, and what the log has trimmed is read from its archive. */
     public static final int WHOLE_WITH_ARCHIVE = -3;
-    /** Of a funds log, each batch without its body. */
-    public static final int SLICES = -4;
     /** Every copy says this often where its log ends, so that a consumer notices when the one it uses falls behind. */
     public static final long TIP_NANOS = 20_000_000;
 

@@ -1,5 +1,6 @@
 package kestrel.replication.watch;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ public record BackupPins(List<Pin> pins) {
 
     /** Before a twin or {@link #ELSEWHERE}, for where those backups' logs start. A lane that is rebuilt from one replays from there. */
     public static final String STARTS = "(starts)";
+
+    /** Before either, for a pin whose one position is in the order log. */
+    public static final String ORDER = "(order)";
 
     static final BackupPins NONE = new BackupPins(List.of());
 
@@ -68,8 +72,17 @@ public record BackupPins(List<Pin> pins) {
         return new BackupPins(List.copyOf(kept));
     }
 
-    /** Adds them to what the log says of a partition. A host that settlement has left takes no more, so its own give way to later ones. */
-    ArchiveScope addTo(ArchiveScope logged, Placement placement, int partition) {
+    /** Adds them to what the log says of a group. A host that settlement has left takes no more, so its own give way to later ones. */
+    ArchiveScope addTo(ArchiveScope logged, Placement placement, int group) {
+        boolean ofOrderLog = group == ClusterSpec.ORDER;
+        List<Pin> own = pins.stream()
+                .filter(pin -> pin.twin.startsWith(ORDER) == ofOrderLog)
+                .map(pin -> ofOrderLog ? new Pin(pin.twin.substring(ORDER.length()), pin.ends) : pin)
+                .toList();
+        return addTo(logged, placement, own, ofOrderLog ? 0 : group);
+    }
+
+    private static ArchiveScope addTo(ArchiveScope logged, Placement placement, List<Pin> pins, int partition) {
         if (pins.isEmpty() || logged.equals(ArchiveScope.NOTHING)) {
             return logged;
         }

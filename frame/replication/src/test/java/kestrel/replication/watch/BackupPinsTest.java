@@ -1,5 +1,6 @@
 package kestrel.replication.watch;
 
+import kestrel.pipeline.spec.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +29,15 @@ class BackupPinsTest {
 
         assertThat(all.addTo(ArchiveScope.ALL, PLACEMENT, 0))
                 .isEqualTo(new ArchiveScope(0, List.of(10L, 40L, 50L), 50));
+    }
+
+    @Test
+    void theOrderLogAndThePartitionsEachKeepToTheirOwn() {
+        BackupPins all = pins("s", 10).with(pins(BackupPins.ORDER + "s", 70));
+
+        assertThat(all.addTo(ArchiveScope.ALL, PLACEMENT, 0)).isEqualTo(new ArchiveScope(0, List.of(10L), 10));
+        assertThat(all.addTo(ArchiveScope.ALL, PLACEMENT, ClusterSpec.ORDER))
+                .isEqualTo(new ArchiveScope(0, List.of(70L), 70));
     }
 
     @Test

@@ -112,7 +112,7 @@ final class ClosedOrderMerge {
                     .count());
         }
         List<ClosedOrder> rows = all.subList(first, end).stream()
-                .map(entry -> ClosedOrder.read(entry.read()))
+                .map(entry -> ClosedOrder.readAlone(entry.read()))
                 .toList();
         return new AccountReply.ClosedOrders(call.callId(), rows, Stamp.micros(gapEnd), next);
     }

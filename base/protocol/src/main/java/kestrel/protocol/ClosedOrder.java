@@ -1,5 +1,7 @@
 package kestrel.protocol;
 
+import java.util.List;
+
 /**
  * An order that has ended.
  *
@@ -30,11 +32,26 @@ public record ClosedOrder(
                 in.varint(),
                 in.openCode(Outcome.values()),
                 RequestOptions.readLabel(in),
-                in.varint());
+                0);
     }
 
+    /** Leaves out the stop price, which goes in an {@link Appendix}. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).code(side);
-        out.varint(price).varint(total).varint(filled).code(outcome).text(label).varint(stopPrice);
+        out.varint(price).varint(total).varint(filled).code(outcome).text(label);
+    }
+
+    public ClosedOrder withStopPrice(long ticks) {
+        return new ClosedOrder(timeMicros, clientOrderId, pair, side, price, total, filled, outcome, label, ticks);
+    }
+
+    /** For an order that is a whole message. */
+    public void writeAlone(Encoder out) {
+        write(out);
+        Appendix.write(List.of(this), ClosedOrder::stopPrice, out);
+    }
+
+    public static ClosedOrder readAlone(Decoder in) {
+        return Appendix.read(List.of(read(in)), ClosedOrder::withStopPrice, in).getFirst();
     }
 }

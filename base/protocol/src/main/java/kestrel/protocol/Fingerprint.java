@@ -13,6 +13,11 @@ public final class Fingerprint {
 
     /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
     public static long of(Request request) {
+        return of(request, true);
+    }
+
+    /** Releases before 0.6.0 left out whether a replace is post-only. */
+    public static long of(Request request, boolean withTifOfReplace) {
         long hash = mix(mix(0, request.action.ordinal()), request.pair);
         hash = mix(mix(mix(hash, request.price), request.quantity), request.target);
         if (request.action == Action.NEW) {
@@ -20,6 +25,9 @@ public final class Fingerprint {
             hash = mix(
                     mix(hash, request.options.expiresAt()),
                     request.options.selfTrade().ordinal());
+        }
+        if (request.action == Action.REPLACE && withTifOfReplace) {
+            hash = mix(hash, request.tif.ordinal());
         }
         if (request.isStop()) {
             hash = mix(hash, request.stopPrice());

@@ -73,12 +73,14 @@ public final class LadderChange {
     public void write(Encoder out) {
         writeResult(out);
         ended.write(out.varint(pairSeq));
+        standing.writeKeptIds(out);
     }
 
     public LadderChange read(Decoder in) {
         readResult(in);
         pairSeq = in.varint();
         ended.read(in);
+        standing.readKeptIds(in);
         return this;
     }
 

@@ -27,10 +27,10 @@ public enum LaneRecord {
     CROSS,
     /** A {@link LadderChange}, in a shard's log. */
     LADDER,
-    /** A {@link CascadeMark}, in a shard's log. {@link ResultReader} gives it as a {@link #PROMPT}. */
-    CASCADE,
     /** A {@link ValueLimit} in a slice, and its answer in a shard's log, which {@link ResultReader} gives as a {@link #PROMPT}. */
     VALUE_LIMIT,
+    /** A {@link CascadeMark}, in a shard's log. {@link ResultReader} gives it as a {@link #PROMPT}. */
+    CASCADE,
     /** In a slice, from the order log: accounts whose orders must end, since their timers are due and their partition is away. */
     STRANDED;
 

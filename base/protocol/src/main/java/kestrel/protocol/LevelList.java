@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Levels of one ladder as a shard reports them, and a cursor over them: {@link #next} sets the fields.
  *
  * <p>A level is a byte of flags, the signed steps of its quote's id (if that differs) and of its price from the level
- * before, and its total. Its filled lots and their value follow if it has traded, and its outcome if it has ended, or its public id if it
- * stands and is not new.
+ * before, and its total. Its filled lots and their value follow if it has traded, and its outcome if it has ended. The public ids of
+ * levels that stand and are not new are written apart, where clients of 0.6.0 leave them unread.
  */
 public final class LevelList {
     private static final Outcome[] OUTCOMES = Outcome.values();
@@ -17,7 +17,10 @@ public final class LevelList {
     private static final int TRADED = 4;
     private static final int ENDED = 8;
     private static final int KEPT = 16;
-    private static final int MAX_LEVEL_BYTES = 2 + 6 * Encoder.MAX_VARINT_BYTES;
+    /** On the first level. */
+    private static final int ANY_KEPT = 32;
+
+    private static final int MAX_LEVEL_BYTES = 2 + 5 * Encoder.MAX_VARINT_BYTES;
 
     /** The client order id of the quote that made the level. */
     public long quoteId;
@@ -33,10 +36,13 @@ public final class LevelList {
     private long keptId;
     private int index;
     private final Encoder bytes = new Encoder(0);
+    private final Encoder keptIds = new Encoder(0);
+    private final Decoder keptIn = new Decoder();
     private final Decoder in = Decoder.lenient();
 
     public void clear() {
         bytes.clear();
+        keptIds.clear();
         rewind();
     }
 
@@ -73,7 +79,8 @@ public final class LevelList {
             to[at++] = (byte) ending.ordinal();
         }
         if (publicId != 0) {
-            at = Bytes.putVarint(to, at, Encoder.zigzag(publicId));
+            to[0] |= ANY_KEPT;
+            keptIds.signed(publicId);
         }
         bytes.rewind(at);
         quoteId = id;
@@ -87,6 +94,7 @@ public final class LevelList {
     /** Goes back before the first level. Nothing more may be added until the list is cleared. */
     public LevelList rewind() {
         in.wrap(bytes);
+        keptIn.wrap(keptIds);
         quoteId = 0;
         index = -1;
         price = 0;
@@ -105,7 +113,7 @@ public final class LevelList {
         filled = (flags & TRADED) != 0 ? in.varint() : 0;
         filledValue = (flags & TRADED) != 0 ? in.varint() : 0;
         outcome = (flags & ENDED) != 0 ? in.openCode(OUTCOMES) : null;
-        keptId = (flags & KEPT) != 0 ? in.signed() : 0;
+        keptId = (flags & KEPT) != 0 && keptIn.hasRemaining() ? keptIn.signed() : 0;
         index++;
         return true;
     }
@@ -129,6 +137,23 @@ public final class LevelList {
 
     void read(Decoder from) {
         bytes.clear().raw(from.blob(in));
+        keptIds.clear();
+    }
+
+    void writeKeptIds(Encoder out) {
+        if (hasKeptIds()) {
+            out.blob(keptIds);
+        }
+    }
+
+    void readKeptIds(Decoder from) {
+        if (hasKeptIds()) {
+            keptIds.raw(from.blob(keptIn));
+        }
+    }
+
+    private boolean hasKeptIds() {
+        return !bytes.isEmpty() && (bytes.array()[0] & ANY_KEPT) != 0;
     }
 
     /** It moves the cursor. */

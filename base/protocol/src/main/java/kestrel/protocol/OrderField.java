@@ -44,30 +44,27 @@ public enum OrderField implements Field {
     WINDOW_MILLIS(Part.TERMS, Rulebook.V0_6),
     /** On a protect: its quantity is a value in the pair's quote asset, and holds across all the pairs of that asset. */
     BY_VALUE(Part.TERMS, Rulebook.V0_6),
-<<<<<<< HEAD
     /**
      * On a FIX quote, which is marked once. Engines count {@code QuoteID} apart from {@code ClOrdID}, so its id stays free for an order,
      * and after a rejection for a pull. It is {@link Quotes#APART}, which funds may change to {@link Quotes#APART_FROM_REJECTED}.
      */
-    ID_APART(Part.TERMS, Rulebook.V0_6_0);
-=======
+    ID_APART(Part.TERMS, Rulebook.V0_6_0),
     /** On an order or a replace: see {@link Request#withStop}. */
-    STOP_PRICE(Part.TERMS, Rulebook.V0_6),
+    STOP_PRICE(Part.TERMS, Rulebook.V0_7),
     /** On a stop that enters its book. Only its shard sets it. */
-    TRIGGERED(Part.DECISION, Rulebook.V0_6),
+    TRIGGERED(Part.DECISION, Rulebook.V0_7),
 
     /** On an order or a quote whose account has a fee class: the class's {@link FeeRates}. */
-    FEE_RATES(Part.DECISION, Rulebook.V0_6),
+    FEE_RATES(Part.DECISION, Rulebook.V0_7),
 
     /** On one whose account is of a firm: the firm's number in {@link AccountTerms}. */
-    FIRM(Part.DECISION, Rulebook.V0_6),
+    FIRM(Part.DECISION, Rulebook.V0_7),
 
     /**
      * On a request whose decimals do not fit its pair's grid: the low half of its {@link Fingerprint} on each earlier grid of the
      * pair. Funds so knows a resend of what was first sent before a relisting.
      */
-    EARLIER_FINGERPRINTS(Part.IDENTITY, Rulebook.V0_6, true);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    EARLIER_FINGERPRINTS(Part.IDENTITY, Rulebook.V0_7, true);
 
     /** Who sets a field, and how far it goes. */
     public enum Part {

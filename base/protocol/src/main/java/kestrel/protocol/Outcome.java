@@ -23,10 +23,6 @@ public enum Outcome {
     AUCTION,
     /** A quote that was on its way when its account's protection tripped. It has had no effect. */
     PROTECTION_TRIPPED,
-    /** The pair's last trade has already reached the stop price. */
-    WOULD_TRIGGER,
-    /** A replace has a stop price for an order on the book, a price for a stop market order, or none for a stop limit order. */
-    WRONG_TYPE,
     // A quote that has failed for the Reason of the same name, and so has pulled its account's ladder.
     BAD_PRICE,
     BAD_QUANTITY,
@@ -42,6 +38,10 @@ public enum Outcome {
     INSUFFICIENT_FUNDS,
     TOO_MANY_ORDERS,
     RATE_LIMITED,
+    /** The pair's last trade has already reached the stop price. */
+    WOULD_TRIGGER,
+    /** A replace has a stop price for an order on the book, a price for a stop market order, or none for a stop limit order. */
+    WRONG_TYPE,
     // An order or a quote that was on its way when its pair ended.
     PAIR_DELISTED,
     PAIR_RELISTED,

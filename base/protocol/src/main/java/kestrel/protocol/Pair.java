@@ -13,11 +13,8 @@ import java.math.RoundingMode;
  * @param quote the id of the asset that prices are in
  * @param lotUnits base units in one lot
  * @param tickLotUnits quote units that one lot costs at a price of one tick
-<<<<<<< HEAD
  * @param inPause only in news of a change to the pair: whether a breaker had it paused just after that change
-=======
  * @param origin the id that the pair was first listed with, under which its sequence numbers count
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
  */
 public record Pair(
         int id,
@@ -32,11 +29,8 @@ public record Pair(
         int shard,
         PairState state,
         Protection protection,
-<<<<<<< HEAD
-        boolean inPause) {
-=======
+        boolean inPause,
         int origin) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public static final int BPS = 10_000;
     public static final int DEFAULT_MARKET_BAND_BPS = 1000;
     public static final int MAX_MARKET_BAND_BPS = 1_000_000;
@@ -73,7 +67,8 @@ public record Pair(
                 shard,
                 state,
                 protection,
-                false);
+                false,
+                id);
     }
 
     /** An open pair, without protection. */
@@ -101,6 +96,7 @@ public record Pair(
                 shard,
                 PairState.OPEN,
                 Protection.NONE,
+                false,
                 id);
     }
 
@@ -118,9 +114,7 @@ public record Pair(
                 newShard,
                 state,
                 protection,
-<<<<<<< HEAD
-                inPause);
-=======
+                inPause,
                 newId);
     }
 
@@ -139,6 +133,7 @@ public record Pair(
                 earlier.shard,
                 state,
                 protection,
+                inPause,
                 earlier.origin);
     }
 
@@ -156,6 +151,7 @@ public record Pair(
                 shard,
                 state,
                 protection,
+                inPause,
                 origin);
     }
 
@@ -173,6 +169,7 @@ public record Pair(
                 shard,
                 state,
                 protection,
+                inPause,
                 first);
     }
 
@@ -209,7 +206,6 @@ public record Pair(
 
     private static BigDecimal product(long a, long b) {
         return BigDecimal.valueOf(a).multiply(BigDecimal.valueOf(b));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withFees(int makerBps, int takerBps) {
@@ -226,11 +222,8 @@ public record Pair(
                 shard,
                 state,
                 protection,
-<<<<<<< HEAD
-                inPause);
-=======
+                inPause,
                 origin);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withState(PairState next) {
@@ -247,11 +240,8 @@ public record Pair(
                 shard,
                 next,
                 protection,
-<<<<<<< HEAD
-                inPause);
-=======
+                inPause,
                 origin);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public Pair withProtection(Protection next) {
@@ -268,8 +258,8 @@ public record Pair(
                 shard,
                 state,
                 next,
-<<<<<<< HEAD
-                inPause);
+                inPause,
+                origin);
     }
 
     public Pair withPause(boolean paused) {
@@ -286,10 +276,8 @@ public record Pair(
                 shard,
                 state,
                 protection,
-                paused);
-=======
+                paused,
                 origin);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Quote units. Like all money arithmetic here, throws {@link ArithmeticException} on overflow. */
@@ -331,11 +319,11 @@ public record Pair(
         out.varint(id).text(name).varint(base).varint(quote).varint(lotUnits).varint(tickLotUnits);
         out.varint(makerFeeBps).varint(takerFeeBps).varint(marketBandBps).varint(shard);
         boolean isProtected = !protection.equals(Protection.NONE);
-<<<<<<< HEAD
-        Fields fields = protection.breaker().addTo(Fields.NONE).with(PairField.IN_PAUSE, inPause ? 1 : 0);
-=======
-        Fields fields = protection.breaker().addTo(Fields.NONE).with(PairField.IDS_SINCE_ORIGIN, (long) id - origin);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        Fields fields = protection
+                .breaker()
+                .addTo(Fields.NONE)
+                .with(PairField.IN_PAUSE, inPause ? 1 : 0)
+                .with(PairField.IDS_SINCE_ORIGIN, (long) id - origin);
         out.u8(state.ordinal() | (isProtected ? PROTECTED : 0) | (fields.isEmpty() ? 0 : TAGGED));
         if (isProtected) {
             protection.write(out);
@@ -363,10 +351,7 @@ public record Pair(
         Fields fields = (code & TAGGED) == 0 ? Fields.NONE : PairField.read(in);
         return pair.withState(state)
                 .withProtection(protection.with(Breaker.of(fields)))
-<<<<<<< HEAD
-                .withPause(fields.number(PairField.IN_PAUSE) != 0);
-=======
+                .withPause(fields.number(PairField.IN_PAUSE) != 0)
                 .withOrigin(Decoder.toCount(pair.id - fields.number(PairField.IDS_SINCE_ORIGIN)));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 }

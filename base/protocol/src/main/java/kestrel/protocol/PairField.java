@@ -5,12 +5,10 @@ public enum PairField implements Field {
     BREAKER_BPS,
     BREAKER_WINDOW_MILLIS,
     BREAKER_PAUSE_MILLIS,
-<<<<<<< HEAD
     /** Only in the transfer lane, and so in the ledger and in notices. */
-    IN_PAUSE;
-=======
+    IN_PAUSE,
+    /** How far the id is beyond that with which the pair was first listed. */
     IDS_SINCE_ORIGIN;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 
     @Override
     public int tag() {

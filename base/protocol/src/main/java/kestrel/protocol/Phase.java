@@ -19,7 +19,7 @@ public enum Phase {
 
     /** The pair's state as users see it. A pause does not change the one that an operator gave it. */
     public PairState shown(PairState given) {
-        return next(given, false) == BREAKER ? PairState.AUCTION : given;
+        return !given.hasEnded() && next(given, false) == BREAKER ? PairState.AUCTION : given;
     }
 
     /** The same for one who knows only whether the pair is in a pause, or may be in one that a halt has suspended. */

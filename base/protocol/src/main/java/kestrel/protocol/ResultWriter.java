@@ -171,7 +171,7 @@ public final class ResultWriter {
         out.u8(LaneRecord.RESTING.firstByte()).varint(quantity).varint(released);
     }
 
-    /** The same, after a replace that has kept the order's place. Releases before 0.6.0 give no id. */
+    /** The same, after a replace that has kept the order's place. Releases before 0.7.0 give no id. */
     public void stillResting(long quantity, long released, long publicId) {
         if (publicId == 0) {
             resting(quantity, released);

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param live how many promotions the venue has had. Its standby has the next number
  * @param sinceMicros the time of the last entry that it took over from the site before
- * @param cut by funds partition, the stamp of the last batch that it took over
+ * @param cut by funds partition, the stamp of the last batch that it took over. It is empty for one partition, and only a {@link Venue} stores it
  * @param pairing tells the standby from any other that was made for this site. Zero if there is none
  * @param witness where the witness is, in words that the live site's hosts can open
  * @param leaseMillis how long a funds member may go on after the standby or the witness has last agreed
@@ -31,16 +31,16 @@ public record Sites(
         DETACHED,
         /** Transfers wait for the standby, and the live site needs a lease. */
         ATTACHED,
-        /** The other partitions stop, so that the first can hand over after all that they have logged. */
-        DRAINING,
         /** The live site has logged its last request, and the standby goes on from there. */
         HANDED_OVER,
         /** Never logged. A standby's members give their own site's processes the venue at this stage. */
-        FOLLOWING
+        FOLLOWING,
+        /** The other partitions stop, so that the first can hand over after all that they have logged. */
+        DRAINING
     }
 
     public static Sites promoted(int live, long sinceMicros, List<Long> cut) {
-        return new Sites(live, sinceMicros, cut, Stage.ALONE, 0, "", 0, 0);
+        return new Sites(live, sinceMicros, cut.size() > 1 ? cut : List.of(), Stage.ALONE, 0, "", 0, 0);
     }
 
     public Sites alone() {
@@ -49,6 +49,10 @@ public record Sites(
 
     public Sites paired(long newPairing, String newWitness, long newLeaseMillis) {
         return new Sites(live, sinceMicros, cut, Stage.DETACHED, newPairing, newWitness, newLeaseMillis, 0);
+    }
+
+    Sites withCut(List<Long> stamps) {
+        return new Sites(live, sinceMicros, stamps, stage, pairing, witness, leaseMillis, attachment);
     }
 
     public boolean hasStandby() {
@@ -80,7 +84,6 @@ public record Sites(
     public Encoder write(Encoder out) {
         return out.varint(live)
                 .varint(sinceMicros)
-                .list(cut, (stamp, to) -> to.i64(stamp))
                 .code(stage)
                 .i64(pairing)
                 .text(witness)
@@ -92,7 +95,7 @@ public record Sites(
         return new Sites(
                 in.count(),
                 in.varint(),
-                in.list(Decoder::i64),
+                List.of(),
                 in.code(Stage.values()),
                 in.i64(),
                 in.text(),

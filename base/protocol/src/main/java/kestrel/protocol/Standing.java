@@ -40,6 +40,17 @@ public record Standing(List<History> histories, boolean halted, List<Suspended> 
                 .list(suspended, (one, to) -> to.varint(one.pair).code(one.state));
     }
 
+    /** Clients of 0.6.0 take any flag for a halt, so theirs about fee classes comes last. Nothing may follow it. */
+    public void writeForClient(Encoder out) {
+        new Standing(histories, halted, suspended, false).write(out);
+        out.flag(hasFeeClasses);
+    }
+
+    public static Standing readAsClient(Decoder in) {
+        Standing standing = read(in);
+        return in.hasRemaining() && in.flag() ? standing.withFeeClasses() : standing;
+    }
+
     public static Standing read(Decoder in) {
         List<History> histories = in.list(History::read);
         int flags = in.u8();

@@ -32,7 +32,9 @@ public record Venue(
         SITES,
         OWES_FENCE,
         /** Says that {@link AccountTerms}, which may be too long for a field, end the venue. */
-        HAS_TERMS;
+        HAS_TERMS,
+        /** See {@link Sites#cut}. */
+        CUT;
 
         @Override
         public int tag() {
@@ -105,6 +107,13 @@ public record Venue(
         if (!sites.equals(Sites.FIRST)) {
             extra = extra.with(Extra.SITES, sites.write(new Encoder()).toArray());
         }
+        if (!sites.cut().isEmpty()) {
+            extra = extra.with(
+                    Extra.CUT,
+                    new Encoder()
+                            .list(sites.cut(), (stamp, to) -> to.i64(stamp))
+                            .toArray());
+        }
         if (!extra.isEmpty() || version == HAS_FIELDS) {
             extra.write(out.varint(HAS_FIELDS));
         }
@@ -129,7 +138,6 @@ public record Venue(
         long named = extra.number(Extra.RULEBOOK);
         Rulebook rulebook = named == 0 ? Rulebook.BASE : Rulebook.named(named);
         var _ = extra.known(in, "the venue", Extra.values().length);
-        byte[] sites = extra.bytes(Extra.SITES);
         return new Venue(
                 version,
                 Listing.read(in),
@@ -137,8 +145,17 @@ public record Venue(
                 Placement.read(in),
                 in.list(Decoder::varint),
                 rulebook,
-                sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)),
+                readSites(extra),
                 extra.number(Extra.OWES_FENCE) != 0,
                 extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in));
+    }
+
+    private static Sites readSites(Fields extra) {
+        byte[] sites = extra.bytes(Extra.SITES);
+        byte[] cut = extra.bytes(Extra.CUT);
+        return sites.length == 0
+                ? Sites.FIRST
+                : Sites.read(Decoder.of(sites))
+                        .withCut(cut.length == 0 ? List.of() : Decoder.of(cut).list(Decoder::i64));
     }
 }

@@ -93,15 +93,15 @@ public final class RecordTable extends Rows {
     /** For a table whose records may share both key words, and are told apart by a field. */
     public int findWith(long keyA, long keyB, int field, long value) {
         long home = homeOf(keyA, keyB);
-        int bucket = (int) home;
-        long tags = buckets.read(bucket)[Buckets.offset(bucket)];
+        long bucket = bucketOf(home);
+        long tags = word(bucket);
         for (long matches = Buckets.matches(tags, home); matches != 0; matches &= matches - 1) {
-            int slot = buckets.slot(bucket, Buckets.firstEntry(matches));
+            int slot = Buckets.slot(bucket, Buckets.firstEntry(matches));
             if (hasKey(slot, keyA, keyB) && get(slot, field) == value) {
                 return slot;
             }
         }
-        int slot = buckets.slot(bucket, Buckets.CHAIN);
+        int slot = Buckets.slot(bucket, Buckets.CHAIN);
         while (slot != NONE && !(hasKey(slot, keyA, keyB) && get(slot, field) == value)) {
             slot = next(slot);
         }

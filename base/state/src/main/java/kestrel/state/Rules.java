@@ -98,11 +98,6 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
-    /** Funds writes a receipt straight to its file, an order's only as it ends, and finds an order's note by its slot. */
-    public boolean writeReceiptsOnce() {
-        return reach(Rulebook.V0_6);
-    }
-
     /** A shard keeps the price levels near the best in pages. Its output is the same, but not its state. */
     public boolean keepLevelsInPages() {
         return reach(Rulebook.V0_6);
@@ -118,7 +113,6 @@ public final class Rules {
         return reach(Rulebook.V0_6);
     }
 
-<<<<<<< HEAD
     /** What ends a breaker's pause does so during a halt too. */
     public boolean endPausesInHalts() {
         return reach(Rulebook.V0_6_0);
@@ -137,26 +131,31 @@ public final class Rules {
     /** A shard whose breakers hold very many prices merges trades that are close in time. */
     public boolean boundBreakers() {
         return reach(Rulebook.V0_6_0);
-=======
+    }
+
     /** Accounts may place stops, and a shard's snapshot says how far a cascade has come. */
     public boolean takeStops() {
-        return reach(Rulebook.V0_6);
+        return reach(Rulebook.V0_7);
     }
 
     /** A resting order has a public id, which the log states when a replace keeps the order's place. */
     public boolean givePublicIds() {
-        return reach(Rulebook.V0_6);
+        return reach(Rulebook.V0_7);
     }
 
     /** A shard ends an order that its pair's state does not take, which a partition had accepted before it heard. */
     public boolean holdToPairState() {
-        return reach(Rulebook.V0_6);
+        return reach(Rulebook.V0_7);
     }
 
-    /** A funds partition notes which tapes the others have. */
-    public boolean locateTapes() {
-        return reach(Rulebook.V0_6);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    /** An order that ends at a limit on its work is told which. */
+    public boolean explainWorkLimits() {
+        return reach(Rulebook.V0_7);
+    }
+
+    /** A maker's protection counts base units, and so outlasts a change of its pair's lot. */
+    public boolean protectInUnits() {
+        return reach(Rulebook.V0_7);
     }
 
     private boolean reach(Rulebook rulebook) {

@@ -114,7 +114,7 @@ final class ClosedOrderSearch {
                             Objects.requireNonNull(done.outcome),
                             order.label(),
                             order.stopPrice())
-                    .write(out);
+                    .writeAlone(out);
             entries.add(new Page.Found(closed.stamp, out));
         }
         if (gapEnd > 0) {

@@ -93,7 +93,8 @@ public final class OrderEvents {
         boolean isRemoval = request.action == Action.REMOVE;
         if (!(isRemoval && result.pairSeq == 0) && wantsRequest(request)) {
             long id = isRemoval ? Math.max(0, request.clientOrderId) : request.clientOrderId;
-            OrderEvent event = add(request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED, request.account, id);
+            OrderEvent event = add(
+                    request.isTriggered() ? OrderEvent.Kind.TRIGGERED : OrderEvent.Kind.ACCEPTED, request.account, id);
             event.price = request.price;
             event.quantity = request.quantity;
             event.request = new Request().copyFrom(request);

@@ -84,43 +84,6 @@ class StoreTest {
         assertThat(disk.readAll(segment)).isEqualTo(intact);
     }
 
-    /** The first header is the only record of the chain where a log starts, so the twin has to vouch for what it sends. */
-    @Test
-    void aDamagedFirstHeaderIsNotMendedWithEntriesThatTheTwinHasInTheWrongPlace() {
-        long start = a.visible();
-        Objects.requireNonNull(a.store().log()).sealBefore(start);
-        a.record(rangeClosed(201, 400));
-        b.record(rangeClosed(201, 400));
-        stream.pin(Tape.CONSUMER, start);
-        rig.await(() -> a.status().start() == start);
-        rig.runMillis(1000);
-        assertThat(b.status().start()).isBetween(start - 512, start - 1);
-
-        SimDisk other = rig.world.host("b").disk();
-        List<String> theirs = other.files(Store.logPath("tape"));
-        byte[] theirsIntact = other.readAll(theirs.getFirst());
-        byte[] later = other.readAll(theirs.get(2));
-        int chainAt = Segments.HEADER_BYTES - Integer.BYTES;
-        other.overwrite(
-                theirs.getFirst(),
-                (int) (start - b.status().start()) + chainAt,
-                Arrays.copyOfRange(later, chainAt, later.length));
-        rig.world.host("a").kill();
-        String first = disk.files(Store.logPath("tape")).getFirst();
-        byte[] intact = disk.readAll(first);
-        disk.zero(first, 0, Segments.HEADER_BYTES);
-        byte[] headless = disk.readAll(first);
-
-        Tape restarted = rig.tape("a", "tape");
-        rig.runMillis(5000);
-        assertThat(disk.readAll(first)).isEqualTo(headless);
-        assertThat(restarted.status().whole()).isFalse();
-
-        other.overwrite(theirs.getFirst(), 0, theirsIntact);
-        rig.await(() -> restarted.status().whole());
-        assertThat(disk.readAll(first)).isEqualTo(intact);
-    }
-
     /** Without the mark, as after an upgrade, only the twin can tell. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

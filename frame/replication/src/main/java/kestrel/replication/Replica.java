@@ -270,7 +270,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         admitted = fence.admits(leaders.venue(), nowNanos) && leased;
         if (!admitted && !hasJoined() && wasPromoted()) {
             // It takes no part by this, but no longer takes itself for a standby's member.
-            var _ = tryToJoin();
+            var _ = join(nowNanos);
         }
         boolean ended = fence.hasEnded() || lease.hasEnded();
         if (ended) {
@@ -517,7 +517,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     private boolean wasPromoted() {
         Venue venue = latestVenue();
-        return site.standby() != null && group.partition == 0 && venue != null && site.runs(venue);
+        return standby != null && venue != null && site.runs(venue);
     }
 
     /** Committed or not. */

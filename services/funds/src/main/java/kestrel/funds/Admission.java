@@ -42,12 +42,9 @@ final class Admission {
         }
     }
 
-<<<<<<< HEAD
     final IntToLongFunction backlogs;
-=======
     final StraightPath straightPath;
 
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final FundsState state;
     private final LeaderContext context;
     private final Recorder recorder;
@@ -144,23 +141,11 @@ final class Admission {
         if (!state.isListed(request.pair) && !(mass && request.pair == Request.ALL_PAIRS)) {
             return state.listsNameOf(request.pair) ? Reason.NOT_READY : state.lag.weigh(Reason.UNKNOWN_PAIR);
         }
-<<<<<<< HEAD
-        Reason fault = request.isOfLadder() ? judgeForLadder(request) : faultInOrder(request);
-        return fault != null && receipts.cameBeforeItsPair(request) ? Reason.REPEATED : fault;
-=======
         if (request.cancels()) {
             // It has no amounts to misread, and its sender may not have heard of a relisting.
             request.pair = state.latestIdOf(request.pair);
         }
-        if (request.isOfLadder()) {
-            return receipts.weighFault(request, TermsCheck.judgeForLadder(request, state.pair(request.pair)));
-        }
-        Reason fault = request.cancels() ? null : TermsCheck.faultInTerms(request, state.pair(request.pair));
-        if (fault == null && !request.isPlain()) {
-            fault = TermsCheck.faultInOptions(request);
-        }
-        return receipts.weighFault(request, fault);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        return receipts.weighFault(request, request.isOfLadder() ? judgeForLadder(request) : faultInOrder(request));
     }
 
     private @Nullable Reason faultInOrder(Request request) {
@@ -279,53 +264,6 @@ final class Admission {
         return isStale && request.action != Action.QUOTE ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
-<<<<<<< HEAD
-    /**
-     * Whether the next so many plain requests can meet no obstacle but their own: nothing is paused, short, overdue or in doubt.
-     * It holds until something else than {@link #acceptIfPlain} changes the state.
-     */
-    boolean isCalm(int requests) {
-        return !state.isPaused()
-                && context.pressure() == null
-                && context.doubtMicros() == 0
-                && !removals.hasOverdue()
-                && !OrderShares.isCounted(
-                        state.places() + (long) requests, capacity.limits().openOrders())
-                && !OrderShares.isCounted(
-                        state.notes.size() + (long) requests, capacity.limits().notedOrders())
-                && receipts.isAmpleFor(requests)
-                && capacity.books().isAmpleFor(requests, state)
-                && state.balanceShares.isAmple(capacity.limits());
-    }
-
-    /**
-     * The straight path, for a request without an answer while all {@link #isCalm}. It accepts what {@link #decide} would accept at
-     * once, with the same bytes. Otherwise it has no effect and returns false, and so never has to say why.
-     */
-    boolean acceptIfPlain(Attachment from, Envelope sender, Request request, int likelySubject) {
-        if (request.action.ordinal() > Action.REPLACE.ordinal()
-                || fault(sender, request) != null
-                || !(request.isPlain() || hasPlainEffect(from, request))) {
-            return false;
-        }
-        Pair pair = state.pair(request.pair);
-        if (state.lanes.backlog(pair.shard()) >= capacity.assuredBacklog()
-                || state.orders.find(request.account, request.clientOrderId) != NONE) {
-            return false;
-        }
-        int subject = state.subjectOf(request, likelySubject);
-        boolean fits = request.action == Action.CANCEL
-                ? fundAmendment(request, pair, NONE)
-                : fitsPlainly(from, request, pair, subject);
-        if (!fits || !from.throttle.admits(request)) {
-            return false;
-        }
-        accept(from, request, subject);
-        return true;
-    }
-
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
     boolean hasPlainEffect(Attachment from, Request request) {
         return TermsCheck.faultInOptions(request) == null
@@ -434,8 +372,7 @@ final class Admission {
         int shard = state.pair(order.pair).shard();
         return state.shares.allowsOrder(
                         key.keyTag, state.places(), capacity.limits().openOrders())
-<<<<<<< HEAD
-                && (!order.tif.canRest() || capacity.books().allows(key.keyTag, shard, isNoted(order), state))
+                && (!order.mayStayOpen() || capacity.books().allows(key.keyTag, shard, isNoted(order), state))
                 && state.balanceShares.allowsBalance(
                         key.keyTag, order.account, receivedAsset(order), capacity.limits());
     }
@@ -447,15 +384,6 @@ final class Admission {
 
     private int receivedAsset(Request order) {
         return state.pair(order.pair).receivedAsset(order.side);
-=======
-                && (!order.mayStayOpen()
-                        || (books.allowsKey(shard, key.keyTag, state)
-                                && books.allowsOrder(shard, isNoted(order), state)))
-                && (state.balances.size() < capacity.limits().balances()
-                        || state.balances.find(
-                                        order.account, state.pair(order.pair).receivedAsset(order.side))
-                                != NONE);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** The order on whose account a cancel gets in although it would be refused, or NONE. */

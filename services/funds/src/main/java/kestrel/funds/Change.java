@@ -59,7 +59,7 @@ enum Change {
     MASS_CANCELLED(3),
     /** Account, client order id, and the five words of a request marked once that was finished as it was answered. */
     RECEIPT_KEPT(7),
-    /** Receipt of a cancel or replace, outcome. Up to release 0.5.0. */
+    /** Receipt of a cancel or replace, outcome. */
     REQUEST_FINISHED(2),
     /** Order marked once, outcome, price, total. Precedes its end. */
     ORDER_FINISHED(4),
@@ -91,7 +91,7 @@ enum Change {
     TAPE_USED(3),
     /** Tape, which goes to make room. */
     TAPE_EVICTED(1),
-    /** How many of the oldest finished receipts, and their date. Up to release 0.5.0. */
+    /** How many of the oldest finished receipts, and their date. */
     RECEIPTS_FILED(2),
     /** The oldest page of filed receipts. */
     RECEIPT_PAGE_DROPPED(0),
@@ -123,9 +123,9 @@ enum Change {
     CLEARED(1),
     /** Asset, units of room for deposits that another partition has handed over. */
     ROOM_RECEIVED(2),
-    /** Receipt, its request's origin. Follows the change that made the receipt. Up to release 0.5.0. */
+    /** Receipt, its request's origin. Follows the change that made the receipt. */
     ORIGIN_NOTED(2),
-    /** Receipt of an order, the check of its name. Follows its acceptance. Up to release 0.5.0. */
+    /** Receipt of an order, the check of its name. Follows its acceptance. */
     NAME_NOTED(2),
     /** Key tag, date: the key has been given another step of receipts. */
     RECEIPTS_COUNTED(2),
@@ -135,12 +135,6 @@ enum Change {
     SEQUENCE_NOTED(3),
     /** A session's hash, and the account, pair (signed), time and date of its mass cancel marked once. */
     CUTOFF_NOTED(5),
-    /** The origin and the name check of the request whose receipt is made next. */
-    IDENTIFIED(2),
-    /** How many words before its file's end a pending receipt is, outcome. */
-    RECEIPT_FINISHED(2),
-    /** The date of the receipts that follow, and how many of the last pages get it too. */
-    DATE_BEGUN(2),
     /** Shard, whose slice holds a prompt. */
     PROMPTED(1),
     /** Pair, its phase, the end of its pause or zero. */
@@ -157,7 +151,6 @@ enum Change {
     VALUE_COUNTED(4),
     /** The key that has had an account quote a pair for the first time, in a table that is over half full. */
     QUOTER_CHARGED(1),
-<<<<<<< HEAD
     /** A key's tag, and then as {@link #SEQUENCE_NOTED}. */
     KEYS_SEQUENCE_NOTED(4),
     /** As {@link #VALUE_COUNTED}, and then the time up to which funds has every shard's fills. */
@@ -169,17 +162,11 @@ enum Change {
     /** The key whose deposit or order may open one of the last balances, the account, the asset. */
     BALANCE_CHARGED(3),
     /** Tape, the length up to which room is kept for it. */
-    TAPE_CLAIMED(2);
-=======
+    TAPE_CLAIMED(2),
     /** Order, the stop price at which it waits or zero. */
     STOP_PRICE_SET(2),
     /** Shard, account, asset, units (signed): what a maker gets as a rebate, or the fee account pays. */
-    REBATED(4),
-    /** Account, asset, and the key that has set its first value limit there, in a table that is over half full. */
-    VALUE_LIMIT_CHARGED(3),
-    /** Key tag, a tape's name, the other partition that has it. */
-    TAPE_LOCATED(3);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    REBATED(4);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -6,41 +6,25 @@ import java.util.Collections;
 import java.util.List;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Orders;
-<<<<<<< HEAD
-import kestrel.protocol.Ladder;
-=======
 import kestrel.funds.tables.StopPrices;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
 /**
  * Estimates how many resting orders a taker would meet. Funds keeps no books, since every order would pay for them. It
-<<<<<<< HEAD
  * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between. Of evenly
  * spaced ladders, one level stands for each side's.
-=======
- * looks at evenly spaced slots of its table of orders a few times a second, and lets each order stand for those between.
- * Of a ladder, one level stands for its side.
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
  */
 final class DepthSample {
     private static final int SAMPLES = 1024;
     private static final long KEEP_NANOS = 200_000_000;
 
     /**
-<<<<<<< HEAD
      * @param rank rises as the price gets worse for a taker
      * @param weight how many it stands for
      */
     private record Sample(int book, long rank, long lots, long weight) implements Comparable<Sample> {
-=======
-     * Stands for so many orders of these lots each.
-     *
-     * @param rank rises as the price gets worse for a taker
-     */
-    private record Sample(int book, long rank, long lots, long orders) implements Comparable<Sample> {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         @Override
         public int compareTo(Sample other) {
             int order = book != other.book ? Integer.compare(book, other.book) : Long.compare(rank, other.rank);
@@ -50,36 +34,22 @@ final class DepthSample {
 
     private final Orders orders;
     private final Ladders ladders;
-<<<<<<< HEAD
-=======
     private final StopPrices stops;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private final Waiters clock;
     private final List<Sample> samples = new ArrayList<>();
     /** For each side of each pair, where its samples start and the rank of the first. */
     private int[] starts = {};
 
     private long[] bestRanks = {};
-<<<<<<< HEAD
     /** For each sample, and for the end, what the samples before it stand for. */
     private long[] weightsBefore = {};
 
     private long margin;
     private long staleNanos;
 
-    DepthSample(Orders orders, Ladders ladders, Waiters clock) {
-        this.ladders = ladders;
-=======
-    /** How many orders the samples before each stand for, and last all of them. */
-    private final long[] ordersBefore = new long[2 * SAMPLES + 1];
-
-    private int spacing;
-    private long staleNanos;
-
     DepthSample(Orders orders, Ladders ladders, StopPrices stops, Waiters clock) {
-        this.ladders = ladders;
         this.stops = stops;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        this.ladders = ladders;
         this.orders = orders;
         this.clock = clock;
     }
@@ -113,17 +83,10 @@ final class DepthSample {
             if (sample.book != book || sample.rank > limit) {
                 break;
             }
-<<<<<<< HEAD
             long whole = Math.min(sample.weight, lotsLeft / sample.lots);
             met += whole;
             lotsLeft -= whole * sample.lots;
             if (whole < sample.weight) {
-=======
-            long whole = Math.min(sample.orders, lotsLeft / sample.lots);
-            met += whole;
-            lotsLeft -= whole * sample.lots;
-            if (whole < sample.orders) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 break;
             }
         }
@@ -135,11 +98,7 @@ final class DepthSample {
         int book = bookOf(taker);
         // No sample has so many lots, so this gives the place after the last that is within the price.
         int end = -1 - Collections.binarySearch(samples, new Sample(book, worstRank(taker), Long.MAX_VALUE, 0));
-<<<<<<< HEAD
         return weightsBefore[end] - weightsBefore[starts[book]];
-=======
-        return ordersBefore[end] - ordersBefore[starts[book]];
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** The side of its pair that it takes from. */
@@ -150,25 +109,11 @@ final class DepthSample {
     private void take() {
         staleNanos = clock.now() + KEEP_NANOS;
         samples.clear();
-<<<<<<< HEAD
         margin = 2 * (sampleOrders() + sampleLevels());
         samples.sort(null);
         weightsBefore = new long[samples.size() + 1];
         for (int i = 0; i < samples.size(); i++) {
             weightsBefore[i + 1] = weightsBefore[i] + samples.get(i).weight;
-=======
-        // The clock's nanoseconds choose the slots, so that no client can place its orders between them.
-        for (int slot = 1 + (int) (clock.now() % spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.isLadder(slot)) {
-                addLevels(slot);
-            } else if (orders.inUse(slot) && orders.canRest(slot) && stops.of(slot) == 0) {
-                add(slot, orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
-            }
-        }
-        samples.sort(null);
-        for (int i = 0; i < samples.size(); i++) {
-            ordersBefore[i + 1] = ordersBefore[i] + samples.get(i).orders;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
         int books = samples.isEmpty() ? 0 : samples.getLast().book + 1;
         starts = new int[books];
@@ -180,12 +125,11 @@ final class DepthSample {
         }
     }
 
-<<<<<<< HEAD
     /** Returns the most that a sample stands for. */
     private long sampleOrders() {
         int spacing = Math.ceilDiv(orders.slotLimit(), SAMPLES);
         for (int slot = firstSlot(spacing); slot < orders.slotLimit(); slot += spacing) {
-            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot)) {
+            if (orders.inUse(slot) && orders.canRest(slot) && !orders.isLadder(slot) && stops.of(slot) == 0) {
                 add(orders.pair(slot), orders.side(slot), orders.price(slot), orders.openLots(slot), spacing);
             }
         }
@@ -211,27 +155,6 @@ final class DepthSample {
 
     private void add(int pair, Side side, long price, long lots, long weight) {
         samples.add(new Sample(book(pair, side), rank(side, price), Math.clamp(lots, 1, Long.MAX_VALUE - 1), weight));
-=======
-    private void addLevels(int slot) {
-        int ladder = ladders.find(orders.account(slot), orders.pair(slot));
-        for (Side side : Side.values()) {
-            int count = ladders.levelCount(ladder, side);
-            if (count > 0) {
-                int level = Math.floorMod(clock.now() + slot / spacing, count);
-                add(
-                        slot,
-                        side,
-                        ladders.price(ladder, side, level),
-                        ladders.openLots(ladder, side, level),
-                        (long) spacing * count);
-            }
-        }
-    }
-
-    private void add(int slot, Side side, long price, long lots, long count) {
-        samples.add(new Sample(
-                book(orders.pair(slot), side), rank(side, price), Math.clamp(lots, 1, Long.MAX_VALUE - 1), count));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private static long worstRank(Request taker) {

@@ -76,10 +76,14 @@ final class Feedback {
     /** Returns the number that {@link Prefetch} gave the effect's order or, for a posting, its balance. */
     private int gather() {
         return switch (effect.kind()) {
-            case END, TRACKED_END, RELEASE, REPLACE_END, STOP_PRICE -> gatherOrder();
+            case END, RELEASE, REPLACE_END, STOP_PRICE -> gatherOrder();
             case FILL -> {
                 prefetch.balance(effect.account(), effect.subject());
                 yield prefetch.order(effect.account(), effect.id());
+            }
+            case TRACKED_END -> {
+                prefetch.finishedOrder(effect.account(), effect.id());
+                yield gatherOrder();
             }
             case RECEIPT_END -> {
                 prefetch.receipt(effect.account(), effect.id());

@@ -18,7 +18,6 @@ import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Lanes;
-import kestrel.funds.tables.Notes;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PairPhases;
 import kestrel.funds.tables.PendingReversal;
@@ -31,13 +30,13 @@ import kestrel.funds.tables.RetiredKeys;
 import kestrel.funds.tables.Sessions;
 import kestrel.funds.tables.Stakes;
 import kestrel.funds.tables.StopPrices;
-import kestrel.funds.tables.TapeDirectory;
 import kestrel.funds.tables.Tapes;
 import kestrel.funds.tables.TermsIndex;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
+import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Reason;
@@ -62,6 +61,7 @@ import kestrel.protocol.operate.SetFrozen;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,7 @@ public final class FundsState {
     final TermsIndex terms = new TermsIndex();
     final QuoteState quotes;
     final StopPrices stops;
-    final Notes notes;
+    final OrderNotes notes;
     final PartFills partFills;
     public final Receipts receipts;
     final RecentFills fills;
@@ -101,7 +101,6 @@ public final class FundsState {
     public final Fences fences;
     public final KeyNumbers keyNumbers;
     public final Tapes tapes;
-    public final TapeDirectory tapeDirectory;
 
     /** Of the orders for which no removal has been sent, by account and client order id. */
     final Deadlines expiries;
@@ -147,9 +146,9 @@ public final class FundsState {
         reopening = new Reopening(memory);
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
         restrictions = new Restrictions(retiredKeys, clearings, phases);
-        notes = new Notes(memory, orders, rules);
+        notes = new OrderNotes(memory);
         partFills = new PartFills(memory);
-        receipts = new Receipts(memory, balances, orders, notes, rules);
+        receipts = new Receipts(memory, balances, rules);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
@@ -158,12 +157,8 @@ public final class FundsState {
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
-<<<<<<< HEAD
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
-=======
-        stops = new StopPrices(memory.addedIn(Rulebook.V0_6), orders);
-        tapeDirectory = new TapeDirectory(memory.addedIn(Rulebook.V0_6));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+        stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
         actsFor = partition;
     }
 
@@ -322,15 +317,7 @@ public final class FundsState {
     void beginRules(Rulebook rulebook) {
         boolean countedAll = rules.countAllUnsettled();
         boolean notedWhoFroze = rules.setFirmsApart();
-        boolean wroteReceiptsOnce = rules.writeReceiptsOnce();
-        boolean locatedTapes = rules.locateTapes();
         rules.begin(rulebook);
-        if (!locatedTapes && rules.locateTapes() && venue != null) {
-            venue.keys().forEach(key -> tapeDirectory.inherit(Envelope.keyTagOf(key)));
-        }
-        if (!wroteReceiptsOnce && rules.writeReceiptsOnce()) {
-            receipts.adoptEarlier();
-        }
         if (!notedWhoFroze && rules.setFirmsApart() && venue != null) {
             freezes.inherit(venue.frozen());
         }
@@ -446,12 +433,12 @@ public final class FundsState {
         if ((int) request.get(OrderField.NAME_CHECK) == 0 || !request.options.once()) {
             return false;
         }
-        int order = orders.find(request.account, request.target);
-        int check = notes.nameCheck(order);
+        int check = receipts.nameCheckOf(request.account, request.target);
         if (check != 0) {
             return check != (int) request.get(OrderField.NAME_CHECK);
         }
         // An order of an earlier release has no check, but its label is its first name until it is replaced.
+        int order = orders.find(request.account, request.target);
         return order != NONE
                 && TextIds.onlySharesHash(
                         describe(order).state().label(), request.target, (int) request.get(OrderField.NAME_CHECK));
@@ -465,7 +452,7 @@ public final class FundsState {
     /** Follows the fill of an order that is tracked, or {@link #beginsToFill}. */
     void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
         if (orders.isTracked(order)) {
-            notes.addFill(order, price, lots);
+            notes.addFill(noteOf(order), price, lots);
         }
         if (beginsToFill(order, lots)) {
             partFills.setFirstTrade(orders.account(order), orders.clientOrderId(order), tradeSeq);
@@ -489,7 +476,14 @@ public final class FundsState {
     }
 
     void rename(int order, String label) {
-        notes.setLabel(order, label);
+        notes.setLabel(noteOf(order), label);
+    }
+
+    /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
+    void finishOrder(int order, Outcome outcome, long price, long total) {
+        int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
+        receipts.finishOrder(
+                receipt, outcome, price, total, orders.filledLots(order), notes.filledValue(noteOf(order)));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
@@ -548,8 +542,7 @@ public final class FundsState {
         balances.release(balance, released);
         shares.onEnded(order, shard, noted);
         if (noted) {
-            notes.remove(order);
-            receipts.onOrderEnded(order);
+            notes.remove(noteOf(order));
             noteCounts[shard]--;
             dropExpiry(order);
         }
@@ -714,16 +707,20 @@ public final class FundsState {
     }
 
     private void keepOptions(Request request, int order) {
+        if (request.options.once()) {
+            receipts.open(request);
+        }
         if (order != NONE && orders.hasNote(order)) {
-            notes.add(order, request);
+            notes.add(request);
             noteCounts[pairOf(order).shard()]++;
             if (orders.expires(order)) {
                 expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
             }
         }
-        if (request.options.once()) {
-            receipts.open(request, order);
-        }
+    }
+
+    private int noteOf(int order) {
+        return notes.find(orders.account(order), orders.clientOrderId(order));
     }
 
     private void dropExpiry(int order) {

@@ -23,6 +23,14 @@ public final class Prefetch {
     private final Lookahead balances;
     private final Lookahead accounts;
     private final Lookahead stakes;
+    private final Lookahead receipts;
+    private final Lookahead finishedOrders;
+    private final Lookahead notes;
+
+    // The ids that a leader will look for among the filed receipts.
+    private final long[] onceAccounts = new long[2 * Lookahead.GROUP];
+    private final long[] onceIds = new long[2 * Lookahead.GROUP];
+    private int onceCount;
 
     // The two orders of the latest trade, which the next few changes often name again.
     private int lastFilled;
@@ -37,14 +45,25 @@ public final class Prefetch {
         balances = state.balances.lookahead();
         accounts = state.balances.accountLookahead();
         stakes = state.stakes.lookahead();
+        receipts = state.receipts.lookahead();
+        finishedOrders = state.orders.lookahead();
+        notes = state.notes.lookahead();
     }
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     int decision(Request request) {
-        if (!request.isPlain() && request.options.once()) {
-            receipt(request.account, request.clientOrderId);
+        if (!request.isPlain() && request.options.once() && onceCount + 1 < onceIds.length) {
+            onceAccounts[onceCount] = request.account;
+            onceIds[onceCount++] = request.clientOrderId;
+            receipts.addKey(request.account, request.clientOrderId);
             if (request.action == Action.CANCEL) {
                 orders.addKey(request.account, request.target);
+            } else if (request.action == Action.NEW) {
+                onceAccounts[onceCount] = -request.account;
+                long idOfMiss = RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair));
+                onceIds[onceCount++] = idOfMiss;
+                receipts.addKey(-request.account, idOfMiss);
+                notes.addKey(request.account, request.clientOrderId);
             }
         }
         newOrders.addKey(request.account, request.clientOrderId);
@@ -53,6 +72,12 @@ public final class Prefetch {
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
     int acceptance(Request request) {
+        if (!request.isPlain() && request.options.once()) {
+            receipts.addKey(request.account, request.clientOrderId);
+            if (request.action == Action.NEW) {
+                notes.addKey(request.account, request.clientOrderId);
+            }
+        }
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
         }
@@ -98,7 +123,22 @@ public final class Prefetch {
     }
 
     void receipt(long account, long clientOrderId) {
-        state.receipts.file.expect(account, clientOrderId);
+        receipts.addKey(account, clientOrderId);
+    }
+
+    /** The receipt and the note of an order that has ended. */
+    void finishedOrder(long account, long clientOrderId) {
+        receipts.addKey(account, clientOrderId);
+        notes.addKey(account, clientOrderId);
+    }
+
+    void receipt(int slot) {
+        receipts.addSlot(slot);
+    }
+
+    /** The receipt of an order that the group also names by {@link #order}. */
+    void finishedOrder(int slot) {
+        finishedOrders.addSlot(slot);
     }
 
     /** Returns a number for {@link #likelyBalance}. */
@@ -135,8 +175,7 @@ public final class Prefetch {
         if (state.stakes.isWorthFetching()) {
             fetchStakes();
         }
-        state.receipts.file.prefetch();
-        state.notes.prefetch(orders);
+        fetchReceipts();
         lastFilled = NONE;
         filledBefore = NONE;
         newOrders.clear();
@@ -162,6 +201,22 @@ public final class Prefetch {
         stakes.fetchRecords();
         stakes.fetchForRemoval(bySlot);
         stakes.clear();
+    }
+
+    private void fetchReceipts() {
+        for (int i = 0; i < finishedOrders.slotCount(); i++) {
+            int order = finishedOrders.slot(i);
+            finishedOrder(state.orders.account(order), state.orders.clientOrderId(order));
+        }
+        receipts.fetchBuckets();
+        notes.fetchBuckets();
+        state.receipts.file.prefetch(onceAccounts, onceIds, onceCount);
+        receipts.fetchRecords();
+        notes.fetchRecords();
+        notes.clear();
+        receipts.clear();
+        finishedOrders.clear();
+        onceCount = 0;
     }
 
     private int subject(Request request) {

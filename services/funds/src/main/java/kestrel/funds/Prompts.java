@@ -40,7 +40,6 @@ public final class Prompts {
         this.recorder = recorder;
     }
 
-<<<<<<< HEAD
     /** Goes before the venue changes. In a halt, the shard will not report that the operation has ended a pause. */
     public void onOperating(Operation operation, Listing next) {
         for (Pair pair : next.pairs()) {
@@ -59,10 +58,7 @@ public final class Prompts {
                 && duePhase(pair, nowMicros()) == Phase.BREAKER;
     }
 
-    /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross. */
-=======
     /** Follows the operation in its batch, so that a read after the operator's answer waits for any uncross, and for the end of a pair's orders. */
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     public void onOperated(Operation operation, Listing before) {
         if (operation instanceof SetReference(int pair, long ticks)) {
             send(new Prompt(pair, false, ticks));

@@ -78,19 +78,12 @@ final class QuoteAdmission {
                 && !sums.hasTripped(protect.account, pair.quote());
         long keyTag = from.throttle.keyTag;
         int most = Math.ceilDiv(mostQuoters(), shards);
-<<<<<<< HEAD
         if (isNew && !state.shares.allowsValueLimit(quotes.values.chargedTo(keyTag), sums.size(), most)) {
-=======
-        if (isNew && !state.shares.allowsValueLimit(quotes.values.countOf(keyTag), sums.size(), most)) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             return admission.deny(from, protect, Reason.AT_CAPACITY);
         } else if (!sums.hasTripped(protect.account, pair.quote()) && !mayGoToEveryShard(from.throttle)) {
             return admission.deny(from, protect, Reason.OVERLOADED);
         }
         from.throttle.chargeRows(Throttle.Kind.ORDER, shards);
-        if (isNew && OrderShares.isCounted(sums.size(), most)) {
-            recorder.chargeValueLimit(protect.account, pair.quote(), keyTag);
-        }
         recorder.send(new ValueLimit(
                 protect.account, pair.quote(), false, protect.quantity, protect.get(OrderField.WINDOW_MILLIS)));
         if (isNew && OrderShares.isCounted(sums.size(), most)) {

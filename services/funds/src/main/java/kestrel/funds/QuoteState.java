@@ -48,7 +48,7 @@ final class QuoteState {
 
     QuoteState(Memory memory, FundsState state) {
         this.state = state;
-        quoters = new Quoters(memory, pair -> state.pair(pair).origin());
+        quoters = new Quoters(memory, state::originOf);
         ladders = new Ladders(memory);
         inFlight = memory.newArray();
         values = new ValueLimits(memory, state.lanes);

@@ -8,7 +8,6 @@ import kestrel.funds.tables.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Fingerprint;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
@@ -36,13 +35,9 @@ public final class Recorder {
     private final FundsState state;
     private final LeaderContext context;
     private final OrderFinder finder;
-
     private final Encoder body;
     private SliceWriter[] slices = {};
     private long resultStamp;
-
-    /** See {@link #setDate}. */
-    private long date;
     /** For a shard that has no pair yet. Any secret will do, so it is worked out once. */
     private long salt;
 
@@ -62,7 +57,6 @@ public final class Recorder {
         this.state = state;
         this.context = context;
         this.body = context.body();
-        date = state.receipts.lastDate();
     }
 
     void onSeal() {
@@ -184,9 +178,6 @@ public final class Recorder {
     }
 
     public void accept(Request request, int subject) {
-        if (!request.isPlain() && request.options.once()) {
-            prepareReceipt(request);
-        }
         int shard = state.pair(request.pair).shard();
         if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
             body.u8(Change.FIRST_SHARD_CODE + shard);
@@ -195,7 +186,6 @@ public final class Recorder {
         }
         slice(shard).request(request);
         finder.onAdded(state.accept(request, subject));
-<<<<<<< HEAD
         if (hasOrigin(request)) {
             noteOrigin(
                     request,
@@ -207,8 +197,6 @@ public final class Recorder {
             Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(nameCheck));
             state.receipts.noteName(receipt, nameCheck);
         }
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     void answerMassCancel(int session, long number, int removals) {
@@ -218,18 +206,12 @@ public final class Recorder {
 
     /** For a request marked once that is rejected, or is a mass cancel. The kind is from {@link Receipt#kind}. */
     void keepReceipt(Request request, long kind, long total) {
-<<<<<<< HEAD
         long fingerprint = state.receipts.fingerprint(request);
-=======
-        prepareReceipt(request);
-        long fingerprint = Fingerprint.of(request);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         boolean shares = state.receipts.sharesId(request);
         long account = shares ? -request.account : request.account;
         long id = shares ? state.receipts.sharedId(request) : request.clientOrderId;
         Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
         body.varint(kind).varint(request.price).varint(total).varint(request.target);
-<<<<<<< HEAD
         state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);
         if (hasOrigin(request)) {
             noteOrigin(request, state.receipts.find(account, id));
@@ -244,58 +226,26 @@ public final class Recorder {
         int origin = (int) request.get(OrderField.ORIGIN);
         Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
         state.receipts.noteOrigin(receipt, origin);
-=======
-        state.receipts.add(account, id, fingerprint, kind, request.price, total, request.target);
     }
 
-    private void prepareReceipt(Request request) {
-        beginDate(0);
-        int origin = request.action == Action.QUOTE ? 0 : Math.min(0, (int) request.get(OrderField.ORIGIN));
-        int nameCheck = request.action == Action.NEW ? (int) request.get(OrderField.NAME_CHECK) : 0;
-        if ((origin | nameCheck) != 0) {
-            Change.IDENTIFIED
-                    .start(body)
-                    .varint(Integer.toUnsignedLong(origin))
-                    .varint(Integer.toUnsignedLong(nameCheck));
-            state.receipts.identify(origin, nameCheck);
-        }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+    void finishRequest(int receipt, Outcome outcome) {
+        Change.REQUEST_FINISHED.start(body).varint(receipt).code(outcome);
+        state.receipts.finish(receipt, outcome);
     }
 
-    void finishRequest(long receipt, Outcome outcome) {
-        Change.RECEIPT_FINISHED.start(body).varint(receipt).code(outcome);
-        state.receipts.file.finish(receipt, outcome);
-    }
-
-    /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
     void finishOrder(int order, Outcome outcome, long price, long total) {
-        beginDate(0);
         Change.ORDER_FINISHED
                 .start(body)
                 .varint(order)
                 .code(outcome)
                 .varint(price)
                 .varint(total);
-        state.receipts.finishOrder(order, outcome, price, total);
+        state.finishOrder(order, outcome, price, total);
     }
 
-    /**
-     * A date is logged only with a receipt, so that an idle venue writes nothing. Those since the last call get it too, as the leader
-     * may have been held up in between.
-     */
-    void setDate(long seconds) {
-        date = seconds;
-        int pages = state.receipts.file.takeWrittenPages();
-        if (pages > 0) {
-            beginDate(pages);
-        }
-    }
-
-    private void beginDate(int pages) {
-        if (date != state.receipts.file.lastDate()) {
-            Change.DATE_BEGUN.start(body).varint(date).varint(pages);
-            state.receipts.date(date, pages);
-        }
+    void fileReceipts(int count, long seconds) {
+        Change.RECEIPTS_FILED.start(body).varint(count).varint(seconds);
+        state.receipts.fileOldest(count, seconds);
     }
 
     void countReceipts(long keyTag, long seconds) {
@@ -304,7 +254,6 @@ public final class Recorder {
     }
 
     void dropReceiptPage() {
-        beginDate(0);
         Change.RECEIPT_PAGE_DROPPED.start(body);
         state.receipts.dropOldestPage();
     }
@@ -384,15 +333,9 @@ public final class Recorder {
         state.tapes.noteUse(tape, micros, idle);
     }
 
-<<<<<<< HEAD
     public void claimForTape(int tape, long bytes) {
         Change.TAPE_CLAIMED.start(body).varint(tape).varint(bytes);
         state.tapes.setClaim(tape, bytes);
-=======
-    public void locateTape(long keyTag, long name, int partition) {
-        Change.TAPE_LOCATED.start(body).varint(keyTag).varint(name).varint(partition);
-        state.tapeDirectory.note(keyTag, name, partition);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void evictTape(int tape) {
@@ -477,11 +420,6 @@ public final class Recorder {
             slice(shard).valueLimit(limit, salt);
         }
         state.quotes.onSent(limit);
-    }
-
-    void chargeValueLimit(long account, int asset, long keyTag) {
-        Change.VALUE_LIMIT_CHARGED.start(body).varint(account).varint(asset).varint(keyTag);
-        state.quotes.values.charge(account, asset, keyTag);
     }
 
     void answerValueLimit(long account, int asset, int shard) {

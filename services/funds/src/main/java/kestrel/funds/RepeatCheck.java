@@ -9,6 +9,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -29,12 +30,13 @@ final class RepeatCheck {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-    private static final long DROPPING_NANOS = 1_000_000;
+    /** So short that receipts are filed while they are still in the processor's cache, and no turn has many. */
+    private static final long FILING_NANOS = 1_000_000;
 
-    /** On top of twice what was issued since the last time, so that dropping gains ground however long the turns are. */
-    private static final int DROPPED_PER_TURN = 512;
+    /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
+    private static final int FILED_PER_TURN = 512;
 
-    /** Fewer than any full page holds, so that dropping keeps up. */
+    /** Fewer than any full page holds, so that dropping keeps up with filing. */
     private static final int RECEIPTS_PER_PAGE = 24;
 
     /** The long window gets one part in this many of the room, so the rest takes memory only at a rate that needs it. */
@@ -88,7 +90,6 @@ final class RepeatCheck {
         return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
     }
 
-<<<<<<< HEAD
     /** Settles whether a FIX quote that is no {@link #repeat} gets a receipt, and where. */
     void placeReceipt(Request quote) {
         if (quote.action != Action.QUOTE || quote.get(OrderField.ID_APART) == 0 || !quote.options.once()) {
@@ -106,11 +107,6 @@ final class RepeatCheck {
         return quote.action == Action.QUOTE && quote.get(OrderField.ID_APART) != 0 && !earlier.wasRejected();
     }
 
-    /** Whether an earlier copy was rejected as {@code unknown_pair}, and so before its terms were looked at. */
-    boolean cameBeforeItsPair(Request request) {
-        Receipt receipt = request.options.once() ? earlier(request) : null;
-        return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt);
-=======
     /** A fault in the terms is the answer, unless an earlier copy may have met no grid, or another one. */
     @Nullable
     Reason weighFault(Request request, @Nullable Reason fault) {
@@ -129,7 +125,6 @@ final class RepeatCheck {
         return receipt != null && receipt.wasRejectedAs(Reason.UNKNOWN_PAIR) && isCopy(request, receipt)
                 ? Reason.REPEATED
                 : fault;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private @Nullable Receipt earlier(Request request) {
@@ -137,9 +132,18 @@ final class RepeatCheck {
             return receipts.lookUp(request.account, request.clientOrderId);
         }
         Receipt first = firstOnPair(request);
-        return first != null && isPullAfter(first, request)
-                ? receipts.lookUpPull(request.account, request.clientOrderId, request.pair)
-                : first;
+        return first != null && isPullAfter(first, request) ? pullOf(request) : first;
+    }
+
+    /** Its pair may have been relisted since it was first sent. */
+    private @Nullable Receipt pullOf(Request pull) {
+        Receipt found = receipts.lookUpPull(pull.account, pull.clientOrderId, pull.pair);
+        if (state.isListed(pull.pair)) {
+            for (Pair listing : state.listingsOf(pull.pair)) {
+                found = found != null ? found : receipts.lookUpPull(pull.account, pull.clientOrderId, listing.id());
+            }
+        }
+        return found;
     }
 
     private @Nullable Receipt firstOnPair(Request quote) {
@@ -194,7 +198,7 @@ final class RepeatCheck {
                         && receipts.forgotten.lastDate() >= 0
                         && !state.quotes.isNewest(resent))
                 || (dated && earliestDate <= receipts.forgotten.lastDate())
-                || earliestDate < receipts.earlier.untracedDate();
+                || earliestDate < receipts.untracedDate();
     }
 
     /** The history before may have gone on after the restore, until its cluster was stopped to make way for this one. */
@@ -351,15 +355,18 @@ final class RepeatCheck {
         if (state.venue() != null && receipts.servedHistory() != state.listing().history()) {
             recorder.serveHistory(state.listing().history(), context.micros());
         }
-        recorder.setDate(seconds);
-        int most = DROPPED_PER_TURN + 2 * issued;
+        int most = FILED_PER_TURN + 2 * issued;
         issued = 0;
+        int finished = receipts.countFinished(most);
+        if (finished > 0) {
+            recorder.fileReceipts(finished, seconds);
+        }
         for (int left = most / RECEIPTS_PER_PAGE; left > 0 && isOldestPageDue(); left--) {
             recorder.dropReceiptPage();
         }
 
-        boolean more = isOldestPageDue();
-        dueNanos = more ? nowNanos : nowNanos + DROPPING_NANOS;
+        boolean more = finished == most || isOldestPageDue();
+        dueNanos = more ? nowNanos : nowNanos + FILING_NANOS;
         return more;
     }
 

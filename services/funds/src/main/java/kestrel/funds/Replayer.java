@@ -165,6 +165,8 @@ final class Replayer {
         changes[changeCount++] = change;
         switch (change) {
             case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
+            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
+            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
             case FILLED -> prefetch.filledOrder((int) numbers[first]);
             case POSTED -> prefetch.balance((int) numbers[first + 1]);
             default -> {}
@@ -244,19 +246,16 @@ final class Replayer {
 
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
             case RECEIPT_KEPT ->
-                state.receipts.add(number(), number(), number(), number(), number(), number(), number());
-            case NAME_NOTED -> state.receipts.earlier.noteName(count(), (int) number());
-            case ORIGIN_NOTED -> state.receipts.earlier.noteOrigin(count(), (int) number());
-            case REQUEST_FINISHED -> state.receipts.earlier.finish(count(), code(OUTCOMES));
-            case IDENTIFIED -> state.receipts.identify((int) number(), (int) number());
-            case RECEIPT_FINISHED -> state.receipts.file.finish(number(), code(OUTCOMES));
-            case DATE_BEGUN -> state.receipts.date(number(), count());
-            case ORDER_FINISHED -> state.receipts.finishOrder(count(), code(OUTCOMES), number(), number());
-            case RECEIPTS_FILED -> state.receipts.earlier.fileOldest(count(), number());
+                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
+            case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
+            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
+            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
+            case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
             case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
             case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
-            case RECEIPTS_DATED -> state.receipts.earlier.date(number());
-            case RECEIPTS_DROPPED -> state.receipts.earlier.dropOldest(count());
+            case RECEIPTS_DATED -> state.receipts.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
@@ -272,7 +271,6 @@ final class Replayer {
             case TAPE_SEALED -> state.tapes.seal(count(), number());
             case TAPE_CLAIMED -> state.tapes.setClaim(count(), number());
             case TAPE_USED -> state.tapes.noteUse(count(), number(), number() != 0);
-            case TAPE_LOCATED -> state.tapeDirectory.note(number(), number(), count());
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());
             case QUOTER_CHARGED -> state.shares.chargeQuoter(number());

@@ -11,11 +11,7 @@ import kestrel.protocol.Words;
 import kestrel.protocol.funds.Envelope;
 import org.agrona.collections.Long2LongHashMap;
 
-<<<<<<< HEAD
-/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, a frozen account or a closed pair. */
-=======
-/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, and of each order that was given other terms than its account's. */
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+/** For the audit: follows a replay, and tells of each request or transfer that took effect for a key that was revoked, a frozen account or a closed pair, and of each order that was given other terms than its account's. */
 final class RevocationCheck {
     private final FundsState state;
     private final Consumer<String> violations;

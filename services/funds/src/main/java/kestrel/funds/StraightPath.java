@@ -63,13 +63,13 @@ final class StraightPath {
                         state.notes.size() + (long) requests, capacity.limits().notedOrders())
                 && receipts.isAmpleFor(requests)
                 && capacity.books().isAmpleFor(requests, state)
-                && state.balances.size() < capacity.limits().balances();
+                && state.balanceShares.isAmple(capacity.limits());
     }
 
     void startRun(Envelope sender) {
         firstAccount = Math.max(sender.firstAccount, Listing.FEE_ACCOUNT + 1);
         lastAccount = sender.has(Key.Access.TRADE) ? sender.lastAccount : Listing.FEE_ACCOUNT;
-        mostBacklog = capacity.limits().shardBacklog();
+        mostBacklog = capacity.assuredBacklog();
     }
 
     /** For a request that has no answer, and no open order's id, while all {@link #isCalm}. */

@@ -30,11 +30,7 @@ final class Sweeps {
         this.state = state;
         this.context = context;
         this.waiters = waiters;
-<<<<<<< HEAD
-        depth = new DepthSample(state.orders, state.quotes.ladders, waiters);
-=======
         depth = new DepthSample(state.orders, state.quotes.ladders, state.stops, waiters);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** For an order, or a replace whose side is set. Zero if it is no more work than any other request. */

@@ -135,7 +135,6 @@ class OnceTest extends Story {
     }
 
     @Test
-<<<<<<< HEAD
     void thatRejectionAlsoStandsForAProtectWhoseTermsAreBad() {
         Request protect = new Request()
                 .protect(ANN, 1, venue.listing.pairs().size(), 5, 60_001)
@@ -146,7 +145,9 @@ class OnceTest extends Story {
                 1, 1, new ListPair(new Pair(0, "NEW", FakeVenue.BTC, FakeVenue.USD, 1, 1, 0, 0, 1000, 0))));
 
         assertThat(answers(protect)).containsExactly("repeated");
-=======
+    }
+
+    @Test
     void thatRejectionAlsoStandsForAStop() {
         Request early = buy(1, UnlistedPair.code("NEW"), 0, 0).withStop(0).with(ONCE);
         assertThat(answers(early)).containsExactly("unknown_pair");
@@ -166,7 +167,6 @@ class OnceTest extends Story {
         assertThat(answers(
                         buy(1, BTC_USD, 0, 0).with(ONCE), buy(2, BTC_USD, 0, 0).with(ONCE)))
                 .containsExactly("not_ready", "bad_price");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     @Test

@@ -38,15 +38,7 @@ class QuoterShareTest extends Story {
 
     @Test
     void oneKeyLeavesRoomForOthersValueLimitsAndGetsItsShareBack() {
-<<<<<<< HEAD
         openAccounts();
-=======
-        transfer(
-                "more",
-                LongStream.range(10, 110)
-                        .mapToObj(account -> new Row(account, USD, 1))
-                        .toArray(Row[]::new));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         List<String> answers = answers(LongStream.range(10, 100)
                 .mapToObj(account -> limitValue(account, 3))
                 .toArray(Request[]::new));
@@ -61,7 +53,6 @@ class QuoterShareTest extends Story {
         assertThat(other.answer(first)).isEqualTo("locked 0");
     }
 
-<<<<<<< HEAD
     private void openAccounts() {
         transfer(
                 "more",
@@ -70,8 +61,6 @@ class QuoterShareTest extends Story {
                         .toArray(Row[]::new));
     }
 
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     private static Request limitValue(long account, long units) {
         return new Request().protectByValue(account, 1, BTC_USD, units, 1000);
     }

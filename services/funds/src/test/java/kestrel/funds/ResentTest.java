@@ -92,18 +92,6 @@ class ResentTest extends Story {
     }
 
     @Test
-    void aFixResendWhoseFirstHasBeenForgottenIsTooOld() {
-        long firstSent = group.micros;
-        answers(buy(1, BTC_USD, 1, 1).with(ONCE), cancel(2, BTC_USD, 1));
-        skipSeconds(Fate.MAX_WINDOW_SECONDS + 2);
-
-        assertThat(answers(
-                        resentAs(7, buy(1, BTC_USD, 1, 1), firstSent),
-                        resentAs(8, buy(3, BTC_USD, 1, 1), group.micros)))
-                .containsExactly("too_old", "locked 1");
-    }
-
-    @Test
     void numbersFromBeforeAResetCountForNothing() {
         long first = 7L << Integer.SIZE;
         long second = 3L << Integer.SIZE;
@@ -270,8 +258,8 @@ class ResentTest extends Story {
     void aCopyThatAReleaseWithoutForgottenIdsMayHaveDroppedIsTooOld() {
         long firstSent = group.micros;
         skipSeconds(70);
-        group.machine().state().receipts.earlier.date(170);
-        group.follower().state().receipts.earlier.date(170);
+        group.machine().state().receipts.date(170);
+        group.follower().state().receipts.date(170);
         assertThat(answers(order(1, firstSent), order(1, UNDATED), order(2, group.micros)))
                 .containsExactly("too_old", "too_old", NOT_RECEIVED);
     }

@@ -244,11 +244,7 @@ class TapeTest extends Story {
                         opened.windowBytes(),
                         opened.nowMicros(),
                         opened.mayHavePredecessor(),
-<<<<<<< HEAD
                         opened.mayBecomeSignpost()));
-=======
-                        0));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     private boolean exists(long name) {

@@ -102,15 +102,11 @@ final class Auctions {
     }
 
     boolean take(Prompt prompt) {
-<<<<<<< HEAD
-        if (prompt.endsPause() && rules.endPausesInHalts()) {
+        // The stops that follow an uncross may trip the breaker again, and the same prompt must not end that pause too.
+        if (prompt.endsPause() && rules.endPausesInHalts() && !cascade.isUnderWay()) {
             phases.endPause(prompt.pair());
         }
-        if (!follow(pairs.get(prompt.pair()), prompt.endsPause())) {
-=======
-        // The stops that follow an uncross may trip the breaker again, and the same prompt must not end that pause too.
         if (!(cascade.isUnderWay() ? cascade.run() : follow(pairs.get(prompt.pair()), prompt.endsPause()))) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             return false;
         }
         if (prompt.referenceTicks() != 0) {

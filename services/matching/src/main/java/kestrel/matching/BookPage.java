@@ -44,23 +44,32 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
 
     public static void write(MatchingMachine machine, int firstSlot, Encoder out) {
         Books books = machine.books();
+        Encoder publicIds = new Encoder();
         int next = books.forEach(firstSlot, SLOTS, order -> {
             out.flag(true).varint(books.account(order)).varint(books.clientOrderId(order));
             out.varint(books.pair(order)).code(books.side(order));
-            out.varint(books.price(order)).varint(books.open(order)).signed(machine.publicIds.of(order));
+            out.varint(books.price(order)).varint(books.open(order));
+            publicIds.signed(machine.publicIds.of(order));
         });
         out.flag(false).varint(next);
         out.list(
                 next == RecordTable.NONE ? machine.pairs() : List.of(),
                 (pair, to) -> Sequence.write(machine, pair.id(), to));
+        // Last, where a gateway of 0.6.0 leaves them unread.
+        out.raw(publicIds);
     }
 
     public static BookPage read(Decoder in) {
         List<Order> orders = new ArrayList<>();
         while (in.flag()) {
-            orders.add(new Order(
-                    in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint(), in.signed()));
+            orders.add(new Order(in.varint(), in.varint(), in.count(), in.code(SIDES), in.varint(), in.varint(), 0));
         }
-        return new BookPage(in.count(), orders, in.list(Sequence::read));
+        int nextSlot = in.count();
+        List<Sequence> sequences = in.list(Sequence::read);
+        if (in.hasRemaining()) {
+            orders.replaceAll(order ->
+                    new Order(order.account, order.id, order.pair, order.side, order.price, order.open, in.signed()));
+        }
+        return new BookPage(nextSlot, orders, sequences);
     }
 }

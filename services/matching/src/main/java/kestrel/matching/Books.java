@@ -39,8 +39,8 @@ final class Books {
         orders = memory.newTable(FIELDS);
         levels = new Levels(memory, rules);
         own = new OwnOrders(memory.addedIn(Rulebook.V0_6));
-        ofFirms = new OwnOrders(memory.addedIn(Rulebook.V0_6));
-        terms = new OrderTerms(memory.addedIn(Rulebook.V0_6));
+        ofFirms = new OwnOrders(memory.addedIn(Rulebook.V0_7));
+        terms = new OrderTerms(memory.addedIn(Rulebook.V0_7));
     }
 
     Levels levels() {

@@ -15,6 +15,7 @@ import kestrel.protocol.ValueLimit;
 import kestrel.state.FillLimits;
 import kestrel.state.Memory;
 import kestrel.state.PairRegistry;
+import kestrel.state.Rules;
 
 /**
  * Pulls a ladder once too much of it has filled. The levels leave the book at once, but the pull is logged after the request
@@ -28,7 +29,8 @@ final class MakerProtection {
     private final Quoting quoting;
     private final WorkBudget budget;
     private final ResultWriter results;
-    /** In base units, by the pair's origin, so that it outlasts a relisting. */
+    private final Rules rules;
+    /** By {@link #scopeInUnits}. One that was set before release 0.7.0 is by the pair's first id, and in the lots of that. */
     private final FillLimits byPair;
     /** In units, by quote asset. */
     private final FillLimits byValue;
@@ -39,7 +41,9 @@ final class MakerProtection {
     private final LadderChange queued = new LadderChange();
     private final Encoder bytes = new Encoder();
 
-    MakerProtection(Memory memory, PairRegistry pairs, Quoting quoting, WorkBudget budget, ResultWriter results) {
+    MakerProtection(
+            Memory memory, Rules rules, PairRegistry pairs, Quoting quoting, WorkBudget budget, ResultWriter results) {
+        this.rules = rules;
         this.pairs = pairs;
         this.quoting = quoting;
         this.budget = budget;
@@ -51,8 +55,14 @@ final class MakerProtection {
     /** One by value has come ahead of its request, to every shard. */
     void set(Pair pair, Request protect) {
         if (protect.get(OrderField.BY_VALUE) == 0) {
-            long units = pair.baseUnits(Math.min(protect.quantity, Long.MAX_VALUE / pair.lotUnits()));
-            byPair.set(protect.account, pair.origin(), units, protect.get(OrderField.WINDOW_MILLIS));
+            long windowMillis = protect.get(OrderField.WINDOW_MILLIS);
+            if (rules.protectInUnits()) {
+                long units = pair.baseUnits(Math.min(protect.quantity, Long.MAX_VALUE / pair.lotUnits()));
+                byPair.set(protect.account, pair.origin(), 0, 0);
+                byPair.set(protect.account, scopeInUnits(pair), units, windowMillis);
+            } else {
+                byPair.set(protect.account, pair.id(), protect.quantity, windowMillis);
+            }
             results.ladder(quoting.describe(Cause.PROTECT, protect.account, pair));
         }
     }
@@ -72,7 +82,9 @@ final class MakerProtection {
     }
 
     boolean hasTripped(long account, Pair pair) {
-        return byPair.hasTripped(account, pair.origin()) || byValue.hasTripped(account, pair.quote());
+        return byPair.hasTripped(account, scopeInUnits(pair))
+                || byPair.hasTripped(account, pair.origin())
+                || byValue.hasTripped(account, pair.quote());
     }
 
     /**
@@ -81,7 +93,12 @@ final class MakerProtection {
      * @param atOnce false for a {@code fok} and an uncross, which finish first
      */
     void onFill(long account, Pair pair, Trade trade, long micros, boolean atOnce) {
-        if (byPair.count(account, pair.origin(), pair.baseUnits(trade.quantity), micros)) {
+        long units = pair.baseUnits(trade.quantity);
+        long firstLots = pair.hasPredecessor()
+                ? Math.ceilDiv(units, pairs.get(pair.origin()).lotUnits())
+                : trade.quantity;
+        if (byPair.count(account, scopeInUnits(pair), units, micros)
+                || byPair.count(account, pair.origin(), firstLots, micros)) {
             pull(Cause.TRIP, account, pair, atOnce);
         }
         if (byValue.count(account, pair.quote(), pair.cost(trade.price, trade.quantity), micros)) {
@@ -132,5 +149,10 @@ final class MakerProtection {
         LadderChange pull = atOnce ? quoting.pull(cause, account, pair) : queued.start(cause, account, pair.id(), 0);
         pull.write(bytes.clear());
         unreported.add(bytes.toArray());
+    }
+
+    /** It is the same for all of a pair's listings, and is no pair's id. */
+    private static long scopeInUnits(Pair pair) {
+        return ~pair.origin();
     }
 }

@@ -520,7 +520,7 @@ final class Matcher {
     }
 
     private void endAtWorkLimit(Request request) {
-        if (rules.giveDetails()) {
+        if (rules.explainWorkLimits()) {
             results.detail(whyWorkStopped());
         }
         endOrder(request, Outcome.WORK_LIMIT);

@@ -84,10 +84,11 @@ public final class MatchingMachine implements DerivedMachine {
         Overlap overlap = new Overlap(added, books, budget);
         quoted = new QuotedLevels(added);
         RestingOrder resting = new RestingOrder(books, extras, quoted);
-        publicIds = new PlaceNames(added, rules);
+        Memory latest = memory.addedIn(Rulebook.V0_7);
+        publicIds = new PlaceNames(latest, rules);
         Quoting quoting = new Quoting(pairs, books, publicIds, quoted, resting, limits, phases, overlap, budget);
-        protection = new MakerProtection(added, pairs, quoting, budget, results);
-        waiting = new WaitingStops(added, extras.expiries);
+        protection = new MakerProtection(added, rules, pairs, quoting, budget, results);
+        waiting = new WaitingStops(latest, extras.expiries);
         StopOrders stops = new StopOrders(pairs, waiting, limits, results);
         matcher = new Matcher(
                 pairs,
@@ -109,15 +110,10 @@ public final class MatchingMachine implements DerivedMachine {
         cascade = new Cascade(pairs, waiting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
         Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, matcher.forSettlement);
-<<<<<<< HEAD
-        auctions =
-                new Auctions(added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, budget);
-=======
         auctions = new Auctions(
-                added, pairs, phases, limits, breakers, overlap, expiries, search, uncross, cascade, budget);
-        stranded = new StrandedOrders(added, books, waiting, matcher, budget);
+                added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, cascade, budget);
+        stranded = new StrandedOrders(latest, books, waiting, matcher, budget);
         relisting = new Relisting(pairs, books, waiting, matcher, budget, phases, limits, breakers);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         prefetch = new Prefetch(books, extras);
     }
 

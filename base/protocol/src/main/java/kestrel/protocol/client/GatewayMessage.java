@@ -1,6 +1,7 @@
 package kestrel.protocol.client;
 
 import java.util.List;
+import kestrel.protocol.Appendix;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -17,7 +18,7 @@ public sealed interface GatewayMessage {
             case Closing.TYPE -> new Closing(in.code(Closure.values()), in.text());
             case Welcome.TYPE ->
                 new Welcome(
-                        in.count(), in.varint(), in.flag() ? Listing.read(in).with(Standing.read(in)) : null);
+                        in.count(), in.varint(), in.flag() ? Listing.read(in).with(Standing.readAsClient(in)) : null);
             case Status.TYPE ->
                 new Status(
                         in.count(),
@@ -26,7 +27,8 @@ public sealed interface GatewayMessage {
             case Reattach.TYPE -> new Reattach(in.count());
             case Synced.TYPE -> new Synced(in.varint());
             case Gap.TYPE -> new Gap(in.count(), in.i64(), in.i64());
-            case Missed.TYPE -> new Missed(in.count(), in.i64(), in.list(MissedFill::read));
+            case Missed.TYPE ->
+                new Missed(in.count(), in.i64(), Appendix.read(in.list(MissedFill::read), MissedFill::withRebate, in));
             case Notices.TYPE -> new Notices(in.signed(), in.i32(), in.i64(), LaneEvent.readAll(in));
             default -> null;
         };
@@ -58,7 +60,7 @@ public sealed interface GatewayMessage {
             if (listing != null) {
                 // Last, where a client that does not know of it can leave it unread.
                 listing.with(Standing.PLAIN).write(out);
-                listing.standing().write(out);
+                listing.standing().writeForClient(out);
             }
         }
     }
@@ -114,6 +116,7 @@ public sealed interface GatewayMessage {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(shard).i64(stamp).list(fills, MissedFill::write);
+            Appendix.write(fills, MissedFill::rebate, out);
         }
     }
 

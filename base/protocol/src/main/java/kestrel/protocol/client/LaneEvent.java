@@ -5,7 +5,6 @@ import java.util.Optional;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
-import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +45,11 @@ public sealed interface LaneEvent permits Notice, ReversedFill {
     static @Nullable LaneEvent read(Decoder in) {
         int type = in.u8();
         return switch (type) {
-            case Notice.PairChanged.TYPE ->
-                new Notice.PairChanged(in.varint(), in.code(Notice.Change.values()), Pair.read(in));
+            case Notice.PairChanged.TYPE -> Notice.PairChanged.read(in);
             case Notice.Transferred.TYPE ->
                 new Notice.Transferred(in.varint(), in.varint(), in.count(), in.signed(), in.text());
-            case Notice.PhaseChanged.TYPE -> new Notice.PhaseChanged(in.varint(), PhaseChange.read(in));
+            case Notice.PhaseChanged.TYPE, Notice.PhaseChanged.LISTING_TYPE ->
+                new Notice.PhaseChanged(in.varint(), PhaseChange.read(in));
             case ReversedFill.TYPE -> ReversedFill.read(in);
             default -> null;
         };

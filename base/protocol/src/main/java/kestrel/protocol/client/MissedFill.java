@@ -73,7 +73,6 @@ public record MissedFill(
                 .varint(price)
                 .varint(quantity)
                 .varint(fee)
-                .varint(rebate)
                 .varint(limit)
                 .varint(total)
                 .varint(filled)
@@ -94,12 +93,33 @@ public record MissedFill(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.varint(),
+                0,
                 in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
                 in.flag());
+    }
+
+    MissedFill withRebate(long units) {
+        return new MissedFill(
+                account,
+                clientOrderId,
+                pair,
+                pairSeq,
+                tradeSeq,
+                side,
+                maker,
+                price,
+                quantity,
+                fee,
+                units,
+                limit,
+                total,
+                filled,
+                filledValue,
+                uncrossMicros,
+                level);
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.protocol.client;
 
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -36,7 +37,20 @@ public sealed interface Notice extends LaneEvent {
 
         @Override
         public void write(Encoder out) {
-            pair.write(out.u8(TYPE).varint(timeMicros).code(change));
+            // Clients of 0.6.0 stop at a code that they lack. To them, a relisting is a listing.
+            boolean relisted = change == Change.RELISTED;
+            pair.write(out.u8(TYPE).varint(timeMicros).code(relisted ? Change.LISTED : change));
+            if (relisted) {
+                out.flag(true);
+            }
+        }
+
+        static PairChanged read(Decoder in) {
+            long timeMicros = in.varint();
+            Change change = in.code(Change.values());
+            Pair pair = Pair.read(in);
+            boolean relisted = change == Change.LISTED && in.hasRemaining() && in.flag();
+            return new PairChanged(timeMicros, relisted ? Change.RELISTED : change, pair);
         }
     }
 
@@ -47,6 +61,9 @@ public sealed interface Notice extends LaneEvent {
     record PhaseChanged(long timeMicros, PhaseChange change) implements Notice {
         static final int TYPE = 3;
 
+        /** For a delisting or a relisting. Clients of 0.6.0 pass over this type, and would stop at those kinds. */
+        static final int LISTING_TYPE = 4;
+
         @Override
         public long account() {
             return EVERYONE;
@@ -54,7 +71,9 @@ public sealed interface Notice extends LaneEvent {
 
         @Override
         public void write(Encoder out) {
-            change.write(out.u8(TYPE).varint(timeMicros));
+            boolean ofListing =
+                    change.kind() == PhaseChange.Kind.DELISTED || change.kind() == PhaseChange.Kind.RELISTED;
+            change.write(out.u8(ofListing ? LISTING_TYPE : TYPE).varint(timeMicros));
         }
     }
 

@@ -54,6 +54,7 @@ public final class ReportReader {
 
     private boolean levelIsNext;
     private long nextRebate;
+    private long keptId;
 
     private @Nullable Detail detail;
     private @Nullable CascadeMark cascade;
@@ -104,7 +105,8 @@ public final class ReportReader {
             case LATER, PHASE, LADDER, CASCADE -> kind = readLater(in.blob(Decoder.lenient()));
             case RESTING -> {
                 quantity = in.varint();
-                publicId = (firstByte & ReportRecord.KEPT_PLACE) != 0 ? in.signed() : PublicIds.ofOrder(pairSeq);
+                publicId = keptId != 0 ? keptId : PublicIds.ofOrder(pairSeq);
+                keptId = 0;
             }
             case DONE -> {
                 subject = SUBJECTS[firstByte >> ReportRecord.SUBJECT_SHIFT];
@@ -137,7 +139,7 @@ public final class ReportReader {
 
     private ReportRecord readLater(Decoder blob) {
         int kind = blob.hasRemaining() ? blob.u8() : -1;
-        if (kind == Notice.PhaseChanged.TYPE) {
+        if (kind == Notice.PhaseChanged.TYPE || kind == Notice.PhaseChanged.LISTING_TYPE) {
             phase = new Notice.PhaseChanged(blob.varint(), PhaseChange.read(blob));
             return ReportRecord.PHASE;
         }
@@ -155,6 +157,8 @@ public final class ReportReader {
             detail = code < Detail.values().length ? Detail.values()[code] : null;
         } else if (kind == ReportRecord.REBATE_KIND) {
             nextRebate = blob.varint();
+        } else if (kind == ReportRecord.KEPT_PLACE_KIND) {
+            keptId = blob.signed();
         } else if (kind == ReportRecord.MAKER_KIND) {
             makerAccount = blob.varint();
             makerOrder = blob.varint();

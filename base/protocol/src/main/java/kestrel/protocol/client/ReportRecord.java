@@ -41,6 +41,9 @@ public enum ReportRecord {
     /** The account and the order that the next maker's {@code done} ends, if that follows no fill. */
     static final int MAKER_KIND = 81;
 
+    /** The public id of the next resting order, which has kept its place. */
+    static final int KEPT_PLACE_KIND = 82;
+
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;
 
@@ -49,9 +52,6 @@ public enum ReportRecord {
 
     /** On a maker's fill: it is of an uncross, where it stands for either side. Whether it made the trade follows, and the time. */
     static final int IN_UNCROSS = 1 << 7;
-
-    /** On a resting order: it has kept its place, and its public id follows. */
-    static final int KEPT_PLACE = 1 << 6;
 
     static final int SELL = 1 << 5;
     static final int SUBJECT_SHIFT = 6;

@@ -190,12 +190,10 @@ public final class ReportWriter {
     }
 
     private void resting(ResultReader result) {
-        int firstByte = ReportRecord.RESTING.firstByte(result.side);
-        if (result.publicId == PublicIds.ofOrder(result.pairSeq)) {
-            out.u8(firstByte).varint(result.quantity);
-        } else {
-            out.u8(firstByte | ReportRecord.KEPT_PLACE).varint(result.quantity).signed(result.publicId);
+        if (result.publicId != PublicIds.ofOrder(result.pairSeq)) {
+            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
         }
+        out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
     }
 
     private void takerFill(ResultReader result) {

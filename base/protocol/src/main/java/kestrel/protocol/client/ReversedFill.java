@@ -61,21 +61,21 @@ public record ReversedFill(
     }
 
     static ReversedFill read(Decoder in) {
-        return new ReversedFill(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Fill.read(in).asReversed(),
-                OrderState.read(in),
-                0,
-                in.hasRemaining() && in.flag(),
-                in.hasRemaining() && in.flag());
+        long timeMicros = in.varint();
+        long account = in.varint();
+        long pairSeq = in.varint();
+        Fill fill = Fill.read(in).asReversed();
+        OrderState order = OrderState.read(in);
+        boolean level = in.hasRemaining() && in.flag();
+        boolean inUncross = in.hasRemaining() && in.flag();
+        long rebate = in.hasRemaining() ? in.varint() : 0;
+        return new ReversedFill(timeMicros, account, pairSeq, fill.withRebate(rebate), order, 0, level, inUncross);
     }
 
     @Override
     public void write(Encoder out) {
         fill.write(out.u8(TYPE).varint(timeMicros).varint(account).varint(pairSeq));
         order.write(out);
-        out.flag(level).flag(inUncross);
+        out.flag(level).flag(inUncross).varint(fill.rebate());
     }
 }

@@ -2,6 +2,7 @@ package kestrel.protocol.funds;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.protocol.Appendix;
 import kestrel.protocol.ClosedOrder;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -55,7 +56,8 @@ public sealed interface AccountReply extends Reply {
             long callId = in.varint();
             List<Fill> rows = new ArrayList<>(in.list(Fill::read));
             rows.replaceAll(row -> in.flag() ? row.asReversed() : row);
-            return new Fills(callId, List.copyOf(rows), in.flag() ? FillsMark.read(in) : null);
+            FillsMark next = in.flag() ? FillsMark.read(in) : null;
+            return new Fills(callId, Appendix.read(List.copyOf(rows), Fill::withRebate, in), next);
         }
 
         @Override
@@ -66,6 +68,7 @@ public sealed interface AccountReply extends Reply {
             if (next != null) {
                 next.write(out);
             }
+            Appendix.write(rows, Fill::rebate, out);
         }
     }
 
@@ -82,8 +85,12 @@ public sealed interface AccountReply extends Reply {
         static final int TYPE = 24;
 
         static ClosedOrders read(Decoder in) {
+            long callId = in.varint();
+            List<ClosedOrder> rows = in.list(ClosedOrder::read);
+            long missingBeforeMicros = in.varint();
+            FillsMark next = in.flag() ? FillsMark.read(in) : null;
             return new ClosedOrders(
-                    in.varint(), in.list(ClosedOrder::read), in.varint(), in.flag() ? FillsMark.read(in) : null);
+                    callId, Appendix.read(rows, ClosedOrder::withStopPrice, in), missingBeforeMicros, next);
         }
 
         @Override
@@ -96,6 +103,7 @@ public sealed interface AccountReply extends Reply {
             if (next != null) {
                 next.write(out);
             }
+            Appendix.write(rows, ClosedOrder::stopPrice, out);
         }
     }
 

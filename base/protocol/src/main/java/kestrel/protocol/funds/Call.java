@@ -61,7 +61,6 @@ public sealed interface Call
             case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
             case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64(), in.i64());
             case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
-            case TapeCall.Locate.TYPE -> new TapeCall.Locate(in.varint(), in.i64(), in.i64(), in.count());
             case TapeCall.Append.TYPE -> TapeCall.Append.read(in);
             default -> throw new MalformedException("unknown call " + type);
         };

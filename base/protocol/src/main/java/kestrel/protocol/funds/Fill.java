@@ -27,10 +27,10 @@ public record Fill(
         long fee,
         long rebate,
         boolean reversed) {
-    /** Leaves out {@link #reversed}. */
+    /** Leaves out {@link #rebate} and {@link #reversed}, which came later than this layout. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).varint(tradeSeq);
-        out.code(side).flag(maker).varint(price).varint(quantity).varint(fee).varint(rebate);
+        out.code(side).flag(maker).varint(price).varint(quantity).varint(fee);
     }
 
     public static Fill read(Decoder in) {
@@ -44,7 +44,7 @@ public record Fill(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.varint(),
+                0,
                 false);
     }
 
@@ -61,6 +61,10 @@ public record Fill(
                 trade.fee(side),
                 trade.rebate(side),
                 reversed);
+    }
+
+    public Fill withRebate(long units) {
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, units, reversed);
     }
 
     public Fill asReversed() {

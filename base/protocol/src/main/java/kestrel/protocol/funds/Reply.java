@@ -68,12 +68,7 @@ public sealed interface Reply
                         in.varint(),
                         in.varint(),
                         in.flag(),
-<<<<<<< HEAD
                         in.flag());
-=======
-                        in.varint());
-            case TapeReply.Located.TYPE -> new TapeReply.Located(in.varint());
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
             case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown reply " + type);

@@ -46,16 +46,6 @@ public sealed interface TapeCall extends Call {
         }
     }
 
-    /** Says that another partition has the tape, or is about to. Answered by {@link TapeReply.Located}. */
-    record Locate(long callId, long name, long pass, int partition) implements TapeCall {
-        static final int TYPE = 52;
-
-        @Override
-        public void write(Encoder out) {
-            out.u8(TYPE).varint(callId).i64(name).i64(pass).varint(partition);
-        }
-    }
-
     /** Answered by {@link TapeReply.Piece}. */
     record Read(long callId, long name, long generation, long position) implements TapeCall {
         static final int TYPE = 49;

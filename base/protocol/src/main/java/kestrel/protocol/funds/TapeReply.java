@@ -13,13 +13,8 @@ public sealed interface TapeReply extends Reply {
      * @param roomBytes as in {@link Appended}
      * @param windowBytes as in {@link Appended}
      * @param nowMicros the venue's time
-<<<<<<< HEAD
      * @param mayHavePredecessor for an empty tape or a signpost: whether another key for its accounts has one of this name, or may have had
      * @param mayBecomeSignpost whether there is no such tape, and room for one that is never dropped
-=======
-     * @param mayHavePredecessor for an empty tape: whether another key for its accounts has one of this name, or may have had
-     * @param elsewhere a bit for each partition that may have this tape
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
      */
     record Opened(
             long callId,
@@ -31,11 +26,7 @@ public sealed interface TapeReply extends Reply {
             long windowBytes,
             long nowMicros,
             boolean mayHavePredecessor,
-<<<<<<< HEAD
             boolean mayBecomeSignpost)
-=======
-            long elsewhere)
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             implements TapeReply {
         static final int TYPE = 48;
 
@@ -51,20 +42,7 @@ public sealed interface TapeReply extends Reply {
                     .varint(windowBytes)
                     .varint(nowMicros)
                     .flag(mayHavePredecessor)
-<<<<<<< HEAD
                     .flag(mayBecomeSignpost);
-=======
-                    .varint(elsewhere);
-        }
-    }
-
-    record Located(long callId) implements TapeReply {
-        static final int TYPE = 51;
-
-        @Override
-        public void write(Encoder out) {
-            out.u8(TYPE).varint(callId);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         }
     }
 

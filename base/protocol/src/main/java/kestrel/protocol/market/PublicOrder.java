@@ -7,7 +7,7 @@ import kestrel.protocol.Side;
 /**
  * A resting order as it now is, without its owner.
  *
- * @param publicId see {@link kestrel.protocol.PublicIds}. Negative if it has had its place since before release 0.6.0
+ * @param publicId see {@link kestrel.protocol.PublicIds}. Negative if it has had its place since before release 0.7.0
  * @param quantity the lots that are open. Zero takes it off the book
  * @param tradeSeq of the trade that has left it so, or zero
  */

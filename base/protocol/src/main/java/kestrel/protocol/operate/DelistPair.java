@@ -21,7 +21,7 @@ public record DelistPair(int pair) implements Operation {
 
     @Override
     public Rulebook since() {
-        return Rulebook.V0_6;
+        return Rulebook.V0_7;
     }
 
     @Override

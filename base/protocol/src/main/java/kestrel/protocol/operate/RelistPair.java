@@ -21,7 +21,7 @@ public record RelistPair(int pair, long lotUnits, long tickLotUnits) implements 
 
     @Override
     public Rulebook since() {
-        return Rulebook.V0_6;
+        return Rulebook.V0_7;
     }
 
     @Override

@@ -23,7 +23,7 @@ public record SetAccounts(long first, long last, String feeClass, String firm) i
 
     @Override
     public Rulebook since() {
-        return Rulebook.V0_6;
+        return Rulebook.V0_7;
     }
 
     @Override

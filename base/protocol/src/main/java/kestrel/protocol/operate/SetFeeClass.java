@@ -23,7 +23,7 @@ public record SetFeeClass(FeeClass terms) implements Operation {
 
     @Override
     public Rulebook since() {
-        return Rulebook.V0_6;
+        return Rulebook.V0_7;
     }
 
     @Override

@@ -148,7 +148,8 @@ public final class SitePlanner {
         });
     }
 
-    private void noteAndPair(Venue led, Sites pair, Consumer<String> answer) {
+    private void noteAndPair(Venue led, Sites asked, Consumer<String> answer) {
+        Sites pair = led.sites().paired(asked.pairing(), asked.witness(), asked.leaseMillis());
         String refusal =
                 group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
         notes.noteAhead(

@@ -351,7 +351,9 @@ public final class StandbyMember {
             return waitsFor();
         }
         String ofGroups = cut == null ? "" : cut.shortfall(group.host.platform().nanos());
-        return !ofGroups.isEmpty() ? ofGroups : census.heapCensus()
+        return !ofGroups.isEmpty()
+                ? ofGroups
+                : census.heapCensus()
                         .outgrown(
                                 census.heaps(),
                                 followed.heaps(),

@@ -34,7 +34,8 @@ final class StandbyProgress {
         }
 
         static Report read(Decoder in) {
-            return new Report(in.i64(), in.count(), in.varint(), in.text(), in.count(), in.hasRemaining() ? in.count() : 0);
+            return new Report(
+                    in.i64(), in.count(), in.varint(), in.text(), in.count(), in.hasRemaining() ? in.count() : 0);
         }
     }
 
@@ -122,7 +123,8 @@ final class StandbyProgress {
     }
 
     List<Integer> withNewestSecret() {
-        return links.keySet().stream().filter(member -> links.get(member).sharesNewestSecret())
+        return links.keySet().stream()
+                .filter(member -> links.get(member).sharesNewestSecret())
                 .toList();
     }
 

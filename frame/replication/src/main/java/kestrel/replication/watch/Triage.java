@@ -13,7 +13,6 @@ import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;

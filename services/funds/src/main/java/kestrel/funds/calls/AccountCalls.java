@@ -132,12 +132,8 @@ public final class AccountCalls {
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
-<<<<<<< HEAD
-                orders = finder.startReading(read.account(), read.pair());
-                throttle.chargeRows(Throttle.Kind.CALL, orders.mostRows());
-=======
                 orders = finder.startReading(read.account(), state.latestIdOf(read.pair()));
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+                throttle.chargeRows(Throttle.Kind.CALL, orders.mostRows());
                 cursor = context.resultsCursor();
             } else if (!finder.follows(orders)) {
                 return new Reply.Failed(read.callId(), Reason.RESULTS_PENDING);
@@ -165,14 +161,8 @@ public final class AccountCalls {
             }
         }
 
-<<<<<<< HEAD
         private @Nullable Reason whyNot() {
-            if (finder.count(read.account(), read.pair()) > AccountCall.ReadOrders.MAX_ROWS) {
-=======
-        private @Nullable Reason charge() {
-            int count = finder.count(read.account(), state.latestIdOf(read.pair()));
-            if (count > AccountCall.ReadOrders.MAX_ROWS) {
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+            if (finder.count(read.account(), state.latestIdOf(read.pair())) > AccountCall.ReadOrders.MAX_ROWS) {
                 return Reason.TOO_MANY_ORDERS;
             }
             // The cursor would lie among the events of an order that is in no list.

@@ -33,11 +33,7 @@ import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.RelistPair;
 import kestrel.protocol.operate.ReverseTrade;
-<<<<<<< HEAD
-=======
-import kestrel.protocol.operate.RevokeKey;
 import kestrel.protocol.operate.SetAccounts;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
 import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFeeClass;
 import kestrel.protocol.operate.SetFrozen;
@@ -163,13 +159,16 @@ public final class OperatorActions {
             case ISSUE_KEY, REVOKE_KEY, SET_FROZEN, REVERSE_TRADE, REVERSAL_VOTE -> true;
             case LIST_ASSET, LIST_PAIR, SET_FEES, SET_PAIR_STATE -> true;
             case SET_PROTECTION, CHANGE_GUARDS, SET_REFERENCE, WITH_REFERENCE -> true;
+            case SET_FEE_CLASS, SET_ACCOUNTS, DELIST_PAIR, RELIST_PAIR -> true;
             case SET_ASIDE, BRING_BACK, FINALIZE_UPGRADE, END_OLD_CLUSTER -> true;
             // A forced promotion halts the venue anyway.
             case SET_HALTED -> false;
             // These tend the site's own machines, which must be possible while its standby is away.
             case ENROL, DISMISS, MOVE_TWIN, SET_ISOLATED, NOTE_BACKUP, REMARK -> false;
-            // A venue of several partitions has no standby.
-            case SET_PAUSED, SPLIT_PARTITION, ADD_PARTITION, CALL_OFF_PARTITION, RETIRE_BATCH, ROOM_STEP -> false;
+            // No partition is added while there is a standby.
+            case SET_PAUSED, SPLIT_PARTITION, ADD_PARTITION, CALL_OFF_PARTITION -> false;
+            // Funds takes these steps by itself, and a promoted standby takes them again.
+            case RETIRE_BATCH, ROOM_STEP -> false;
         };
     }
 

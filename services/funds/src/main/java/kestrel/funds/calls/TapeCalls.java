@@ -100,7 +100,6 @@ public final class TapeCalls {
         int tape = tapes.find(keyTag, call.name());
         return switch (call) {
             case TapeCall.Open open -> open(caller, tape, open);
-            case TapeCall.Locate locate -> locate(keyTag, locate);
             case TapeCall.Read read -> read(tape, read);
             case TapeCall.Append append -> append(tape, append);
         };
@@ -153,7 +152,6 @@ public final class TapeCalls {
                 roomOf(keyTag, tape),
                 windowBytes(bytesByKey.get(keyTag)),
                 context.micros(),
-<<<<<<< HEAD
                 tapes.sealed(tape) <= TapeCall.SIGNPOST_BYTES && mayHavePredecessor(caller, call.name()),
                 tape == NONE && hasRoomForSignpost(keyTag));
     }
@@ -172,31 +170,6 @@ public final class TapeCalls {
     private long windowBytes(long keyBytes) {
         long room = capacity.limits().tapeBytes();
         return budget.windowBytes(keyBytes, tapes.bytes(), Math.min(room / KEY_PART - keyBytes, room - tapes.bytes()));
-=======
-                tapes.sealed(tape) == 0 && mayHavePredecessor(caller, call.name()),
-                partitionsOf(keyTag, call.name()));
-    }
-
-    private Reply locate(long keyTag, TapeCall.Locate call) {
-        if (call.pass() != pass || call.partition() >= firstPartitions()) {
-            return new Reply.Failed(call.callId(), Reason.FORBIDDEN);
-        }
-        if (!state.rules.locateTapes()) {
-            return new Reply.Failed(call.callId(), Reason.NOT_ACTIVE);
-        }
-        if ((partitionsOf(keyTag, call.name()) >>> call.partition() & 1) == 0) {
-            recorder.locateTape(keyTag, call.name(), call.partition());
-        }
-        return new TapeReply.Located(call.callId());
-    }
-
-    private long partitionsOf(long keyTag, long name) {
-        return state.venue() == null ? 0 : state.tapeDirectory.partitionsOf(keyTag, name, firstPartitions());
-    }
-
-    private int firstPartitions() {
-        return state.venue() == null ? 0 : state.listing().firstPartitions();
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     /** Its length, and half of what the key could add, which its other tapes may need too. */

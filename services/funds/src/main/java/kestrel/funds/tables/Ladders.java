@@ -126,20 +126,6 @@ public final class Ladders {
         rows.set(ladder, at + FILLED_VALUE, OrderState.addValue(rows.get(ladder, at + FILLED_VALUE), price, lots));
     }
 
-    /** Those that have filled since the last change count too. */
-    public int levelCount(int ladder, Side side) {
-        return (int) rows.get(ladder, COUNT + side.ordinal());
-    }
-
-    public long price(int ladder, Side side, int level) {
-        return rows.get(ladder, start(ladder, side) + level * LEVEL_WORDS + PRICE);
-    }
-
-    public long openLots(int ladder, Side side, int level) {
-        int at = start(ladder, side) + level * LEVEL_WORDS;
-        return rows.get(ladder, at + TOTAL) - rows.get(ladder, at + FILLED);
-    }
-
     public void forEachLevel(int ladder, Consumer<OpenOrder> action) {
         for (Side side : Side.values()) {
             for (int at = start(ladder, side); at < end(ladder, side); at += LEVEL_WORDS) {

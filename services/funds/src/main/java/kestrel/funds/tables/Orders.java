@@ -13,6 +13,7 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.RecordTable;
 
@@ -159,11 +160,12 @@ public final class Orders {
         return openLots(slot) > 0 || hasReplacesInFlight(slot);
     }
 
-    public OpenOrder describe(int slot, Notes notes, PartFills partFills, long stopPrice) {
+    public OpenOrder describe(int slot, OrderNotes notes, PartFills partFills, long stopPrice) {
+        int note = hasNote(slot) ? notes.find(account(slot), clientOrderId(slot)) : NONE;
         long total = orders.get(slot, TOTAL);
         long filled = filledLots(slot);
         OrderState state = isTracked(slot)
-                ? notes.describe(slot, price(slot), total, filled)
+                ? notes.describe(note, price(slot), total, filled)
                 : new OrderState(
                         "", price(slot), total, filled, partFills.value(account(slot), clientOrderId(slot), filled));
         if (stopPrice != 0) {
@@ -171,7 +173,7 @@ public final class Orders {
         }
         long firstTrade = partFills.firstTrade(account(slot), clientOrderId(slot), filled);
         return new OpenOrder(
-                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(slot), firstTrade);
+                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note), firstTrade);
     }
 
     /** Whether it stands in for one of the {@link Ladders}. */

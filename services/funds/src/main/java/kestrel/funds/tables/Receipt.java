@@ -18,9 +18,6 @@ public final class Receipt {
     private static final int STATE_SHIFT = 8;
     private static final long ENDING_MASK = 0xFFFF;
 
-    /** The state of a row that has been written again further on. */
-    static final int MOVED = 7;
-
     long account;
     long clientOrderId;
 
@@ -41,71 +38,14 @@ public final class Receipt {
 
     long filledValue;
 
-<<<<<<< HEAD
-    /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
-    static long fingerprint(Request request, boolean withTifOfReplace) {
-        long hash = mix(mix(0, request.action.ordinal()), request.pair);
-        hash = mix(mix(mix(hash, request.price), request.quantity), request.target);
-        if (request.action == Action.NEW) {
-            hash = mix(mix(mix(hash, request.side.ordinal()), request.tif.ordinal()), request.maxSpend);
-            hash = mix(
-                    mix(hash, request.options.expiresAt()),
-                    request.options.selfTrade().ordinal());
-        }
-        if (request.action == Action.REPLACE && withTifOfReplace) {
-            hash = mix(hash, request.tif.ordinal());
-        }
-        if (request.isOfLadder()) {
-            hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));
-            for (byte next : request.options.fields().bytes(OrderField.LADDER)) {
-                hash = mix(hash, next);
-            }
-        }
-        String label = request.options.label();
-        for (int i = 0; i < label.length(); i++) {
-            hash = mix(hash, label.charAt(i));
-        }
-        return hash;
-    }
-
-=======
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     /** The ending is an outcome or a reason. */
     public static long kind(Request request, Fate.State state, int ending) {
-        return kind(
-                request.pair, request.action, request.action == Action.NEW ? request.side : Side.BUY, state, ending);
-    }
-
-    static long kind(int pair, Action action, Side side, Fate.State state, int ending) {
-        return (long) pair << Integer.SIZE
-                | action.ordinal() << ACTION_SHIFT
-                | side.ordinal() << SIDE_SHIFT
+        int side = request.action == Action.NEW ? request.side.ordinal() : 0;
+        return (long) request.pair << Integer.SIZE
+                | request.action.ordinal() << ACTION_SHIFT
+                | side << SIDE_SHIFT
                 | state.ordinal() << STATE_SHIFT
                 | ending;
-    }
-
-    void set(long newAccount, long id, long newKind, long newPrice, long newTotal, long newDetail, long newValue) {
-        account = newAccount;
-        clientOrderId = id;
-        kind = newKind;
-        price = newPrice;
-        total = newTotal;
-        detail = newDetail;
-        filledValue = newValue;
-    }
-
-    boolean isPending() {
-        return isPending(kind);
-    }
-
-    boolean hasMoved() {
-        return byteOf(kind, STATE_SHIFT) == MOVED;
-    }
-
-    /** Changes a written receipt, given where {@link #readStart} has stopped. */
-    static void setEnding(byte[] row, int afterStart, int state, int ending) {
-        row[afterStart - 1] = (byte) ((row[afterStart - 1] & ~7) | state);
-        row[afterStart] = (byte) ending;
     }
 
     static boolean isPending(long kind) {
@@ -118,16 +58,13 @@ public final class Receipt {
 
     /** A receipt does not say under which rules it was made. */
     public boolean isOf(Request request) {
-<<<<<<< HEAD
-        return fingerprint == (int) fingerprint(request, true) || fingerprint == (int) fingerprint(request, false);
-=======
-        return fingerprint == (int) Fingerprint.of(request);
+        return fingerprint == (int) Fingerprint.of(request, true)
+                || fingerprint == (int) Fingerprint.of(request, false);
     }
 
     /** Whether it is of the request as its API has read that on one of the pair's earlier grids. */
     public boolean isOfEarlierReading(Request request) {
         return Fingerprint.isAmongEarlier(fingerprint, request);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public boolean hasOrigin(int wanted) {
@@ -194,7 +131,7 @@ public final class Receipt {
         }
     }
 
-    /** Sets only the account, the id, the action and the state. */
+    /** Sets only the account, the id and the action. */
     void readStart(Decoder in) {
         account = in.signed();
         clientOrderId = in.varint();

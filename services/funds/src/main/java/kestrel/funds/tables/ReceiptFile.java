@@ -5,8 +5,6 @@ import java.util.function.LongPredicate;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Outcome;
-import kestrel.protocol.funds.Fate;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
@@ -14,8 +12,8 @@ import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receipts, packed in the order in which they were written. They leave oldest first, by the page, and a page has one date. A pending
- * one is finished where it is, or is moved to the end if it has outlasted its date. A <em>place</em> counts words from the first page ever.
+ * The finished receipts, packed in the order in which they finished. They never change and leave oldest first, so they are
+ * written in sequence and dropped by the page. A page has one date. A <em>place</em> counts words from the first page ever.
  *
  * <p>A row is its length in words, in one byte, then the {@link Receipt}, then zeros to the end of a word.
  */
@@ -25,7 +23,7 @@ public final class ReceiptFile {
 
     private static final int PAGE_WORDS = 256;
     private static final int MAX_PAGES = 1 << 21;
-    static final int MAX_ROW_BYTES = 96;
+    private static final int MAX_ROW_BYTES = 96;
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
@@ -55,17 +53,6 @@ public final class ReceiptFile {
     private final long[] hashes = new long[2 * Lookahead.GROUP];
     private final long[] places = new long[hashes.length];
     private ReceiptIndex index = new ReceiptIndex(0);
-
-    /** Of the rows under negated accounts. Every order looks there, and they are few, so it stays in the processor's cache. */
-    private ReceiptIndex marks = new ReceiptIndex(0);
-
-    private final long[] expected = new long[2 * Lookahead.GROUP];
-    private int expectedCount;
-    private long foundPlace;
-
-    /** Since {@link #takeWrittenPages}. It is no part of the replicated state. */
-    private long firstWrittenPage = Long.MAX_VALUE;
-
     private long salt;
     private int unindexed;
     private long wantedAccount;
@@ -84,9 +71,7 @@ public final class ReceiptFile {
     public void buildIndex(long newSalt) {
         salt = newSalt;
         index = new ReceiptIndex(counters.get(RECEIPTS));
-        marks = new ReceiptIndex(0);
-        unindexed = 0;
-        startIndexAt(counters.get(FIRST_PAGE));
+        index.startAt(counters.get(FIRST_PAGE) * PAGE_WORDS);
         for (long page = counters.get(FIRST_PAGE); page < counters.get(END_PAGE); page++) {
             for (long place = page * PAGE_WORDS, words; (words = readStart(page, place)) > 0; place += words) {
                 enter(found, place);
@@ -99,127 +84,57 @@ public final class ReceiptFile {
         return counters.get(WORDS) * Long.BYTES + counters.get(RECEIPTS) * ReceiptIndex.BYTES_PER_ENTRY;
     }
 
-    public long lastDate() {
+    long lastDate() {
         return counters.get(LAST_DATE);
     }
 
     /** The result is valid until the next call. */
     @Nullable
     Receipt find(long account, long clientOrderId) {
-        finishAdding();
-        if (!search(account, clientOrderId)) {
+        wantedAccount = account;
+        wantedId = clientOrderId;
+        if (!index.anyMatch(hash(account, clientOrderId), isWanted)) {
             return null;
         }
         found.readRest(in);
         return found;
     }
 
-    /** How many words before the end the receipt is, or zero if there is none. */
-    long placeOf(long account, long clientOrderId) {
-        // The rows that wait for the index are left to gather, if they can be.
-        boolean exists = search(account, clientOrderId) || find(account, clientOrderId) != null;
-        return exists ? counters.get(END_PLACE) - foundPlace : 0;
-    }
-
-    /** Takes what {@link #placeOf} gave. */
-    public void finish(long wordsBeforeEnd, Outcome outcome) {
-        long place = counters.get(END_PLACE) - wordsBeforeEnd;
-        Invariant.check(
-                wordsBeforeEnd > 0 && readStart(place / PAGE_WORDS, place) > 0 && found.isPending(),
-                "a request finishes once");
-        if (dateOf(place / PAGE_WORDS) == lastDate()) {
-            setEnding(place, Fate.State.DONE.ordinal(), outcome.ordinal());
-            firstWrittenPage = Math.min(firstWrittenPage, place / PAGE_WORDS);
-        } else {
-            takeFound(place);
-            found.kind = Receipt.finished(found.kind, outcome);
-            add(found);
+    /** Pulls what finding these keys will read into the processor's cache, so that the misses overlap. */
+    public void prefetch(long[] accounts, long[] ids, int count) {
+        long loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += index.touch(hash(accounts[i], ids[i]));
         }
+        touched += loaded;
     }
 
-    /** Names a key for the next {@link #prefetch}. */
-    public void expect(long account, long clientOrderId) {
-        if (expectedCount < expected.length) {
-            expected[expectedCount++] = hash(account, clientOrderId);
-        }
-    }
-
-    /** Pulls what finding those keys will read into the processor's cache, so that the misses overlap. */
-    public void prefetch() {
-        touched += index.touch(expected, expectedCount);
-        expectedCount = 0;
-    }
-
-    /** What follows has this date. */
-    void turnTo(long date) {
-        if (date != lastDate()) {
-            counters.set(LAST_DATE, date);
-            counters.set(END_PLACE, counters.get(END_PAGE) * PAGE_WORDS);
-        }
-    }
-
-    /** As {@link #turnTo}, and so have the last so many pages. */
-    void redate(long date, int count) {
-        turnTo(date);
-        for (long page = counters.get(END_PAGE) - count; page < counters.get(END_PAGE); page++) {
-            pages.set(ringRow(page), date << Integer.SIZE | frameOf(page));
-        }
-        firstWrittenPage = Long.MAX_VALUE;
-    }
-
-    /** How many of the last pages hold all that has been written since the last call. */
-    public int takeWrittenPages() {
-        long count = Math.max(0, counters.get(END_PAGE) - firstWrittenPage);
-        firstWrittenPage = Long.MAX_VALUE;
-        return (int) count;
-    }
-
-    void add(Receipt receipt) {
+    /** It can be found after {@link #finishAdding}. */
+    void add(Receipt receipt, long date) {
         receipt.write(out.clear().u8(0));
         int words = Math.ceilDiv(out.size(), Long.BYTES);
         out.i64(0).array()[0] = (byte) words;
         long place = counters.get(END_PLACE);
-        if (place + words > counters.get(END_PAGE) * PAGE_WORDS) {
-            place = startPage();
+        if (place + words > counters.get(END_PAGE) * PAGE_WORDS || date != lastDate()) {
+            place = startPage(date);
         }
-        store(place, out.array());
-        firstWrittenPage = Math.min(firstWrittenPage, place / PAGE_WORDS);
+        int frame = frameOf(place / PAGE_WORDS);
+        int at = (int) (place % PAGE_WORDS);
+        for (int i = 0; i < words; i++) {
+            frames.set(frame, at + i, Bytes.getLong(out.array(), i * Long.BYTES));
+        }
         counters.set(END_PLACE, place + words);
         counters.add(WORDS, words);
         counters.add(RECEIPTS, 1);
         enter(receipt, place);
     }
 
-    private void store(long place, byte[] bytes) {
-        int frame = frameOf(place / PAGE_WORDS);
-        int at = (int) (place % PAGE_WORDS);
-        for (int i = 0; i < bytes[0]; i++) {
-            frames.set(frame, at + i, Bytes.getLong(bytes, i * Long.BYTES));
+    void finishAdding() {
+        long loaded = 0;
+        for (int i = 0; i < unindexed; i++) {
+            loaded += index.touch(hashes[i]);
         }
-    }
-
-    /** For the row that has just been started on. */
-    private void setEnding(long place, int state, int ending) {
-        Receipt.setEnding(row, in.offset(), state, ending);
-        store(place, row);
-    }
-
-    /** Reads the rest of a pending row, which is to be written again. */
-    private void takeFound(long place) {
-        setEnding(place, Receipt.MOVED, 0);
-        found.readRest(in);
-    }
-
-    private boolean search(long account, long clientOrderId) {
-        wantedAccount = account;
-        wantedId = clientOrderId;
-        return (account < 0 ? marks : index).anyMatch(hash(account, clientOrderId), isWanted);
-    }
-
-    private void finishAdding() {
-        if (unindexed > 1) {
-            touched += index.touch(hashes, unindexed);
-        }
+        touched += loaded;
         for (int i = 0; i < unindexed; i++) {
             index.add(hashes[i], places[i]);
         }
@@ -231,48 +146,33 @@ public final class ReceiptFile {
     }
 
     long firstDate() {
-        return dateOf(counters.get(FIRST_PAGE));
+        return pages.get(ringRow(counters.get(FIRST_PAGE))) >>> Integer.SIZE;
     }
 
-    private long dateOf(long page) {
-        return pages.get(ringRow(page)) >>> Integer.SIZE;
-    }
-
-    /** Shows each of its finished receipts, with only what {@link Receipt#readStart} sets. */
+    /** Shows each of its receipts, with only what {@link Receipt#readStart} sets. */
     void dropOldestPage(Consumer<Receipt> dropped) {
         long page = counters.get(FIRST_PAGE);
         Invariant.check(page < counters.get(END_PAGE), "a page of receipts is dropped once");
-        finishAdding();
         long place = page * PAGE_WORDS;
         int count = 0;
         for (int words; (words = readStart(page, place)) > 0; place += words, count++) {
-            if (found.isPending()) {
-                takeFound(place);
-                add(found);
-            } else if (!found.hasMoved()) {
-                dropped.accept(found);
-            }
+            dropped.accept(found);
         }
         counters.add(WORDS, page * PAGE_WORDS - place);
         counters.add(RECEIPTS, -count);
         int frame = frameOf(page);
-        for (int at = 0; at < PAGE_WORDS; at++) {
-            frames.set(frame, at, 0);
+        for (int word = 0; word < PAGE_WORDS; word++) {
+            frames.set(frame, word, 0);
         }
         frames.set(frame, 0, counters.get(FREE_FRAME));
         counters.set(FREE_FRAME, frame);
         pages.set(ringRow(page), 0);
         counters.set(FIRST_PAGE, page + 1);
         counters.set(END_PLACE, Math.max(counters.get(END_PLACE), (page + 1) * PAGE_WORDS));
-        startIndexAt(page + 1);
+        index.startAt((page + 1) * PAGE_WORDS);
     }
 
-    private void startIndexAt(long page) {
-        index.startAt(page * PAGE_WORDS);
-        marks.startAt(page * PAGE_WORDS);
-    }
-
-    private long startPage() {
+    private long startPage(long date) {
         long page = counters.add(END_PAGE, 1) - 1;
         Invariant.check(page - counters.get(FIRST_PAGE) < MAX_PAGES, "the receipts fit their ring of pages");
         int frame = (int) counters.get(FREE_FRAME);
@@ -281,17 +181,13 @@ public final class ReceiptFile {
         } else {
             counters.set(FREE_FRAME, frames.get(frame, 0));
         }
-        pages.set(ringRow(page), lastDate() << Integer.SIZE | frame);
+        pages.set(ringRow(page), date << Integer.SIZE | frame);
+        counters.set(LAST_DATE, date);
         return page * PAGE_WORDS;
     }
 
     private void enter(Receipt receipt, long place) {
-        long hash = hash(receipt.account, receipt.clientOrderId);
-        if (receipt.account < 0) {
-            marks.add(hash, place);
-            return;
-        }
-        hashes[unindexed] = hash;
+        hashes[unindexed] = hash(receipt.account, receipt.clientOrderId);
         places[unindexed++] = place;
         if (unindexed == hashes.length) {
             finishAdding();
@@ -299,9 +195,7 @@ public final class ReceiptFile {
     }
 
     private boolean isWanted(long place) {
-        foundPlace = place;
         return readStart(place / PAGE_WORDS, place) > 0
-                && !found.hasMoved()
                 && found.account == wantedAccount
                 && found.clientOrderId == wantedId;
     }

@@ -2,7 +2,6 @@ package kestrel.funds.tables;
 
 import java.util.Arrays;
 import java.util.function.LongPredicate;
-import kestrel.state.Lookahead;
 
 /**
  * Finds places in the {@link ReceiptFile} by hash. Nothing is ever taken out: an entry is dead once the file's start has
@@ -27,7 +26,6 @@ final class ReceiptIndex {
     /** How many more empty slots each table may fill. */
     private final int[] room = new int[TABLES];
 
-    private final int[] homes = new int[2 * Lookahead.GROUP];
     private long[] survivors = {};
     private long start;
     private long end;
@@ -67,16 +65,11 @@ final class ReceiptIndex {
         return false;
     }
 
-    /** Loads what searches or inserts will read into the processor's cache. The result means nothing. */
-    long touch(long[] hashes, int count) {
-        for (int i = 0; i < count; i++) {
-            homes[i] = home(tables[tableOf(hashes[i])], tagOf(hashes[i]));
-        }
-        long loaded = 0;
-        for (int i = 0; i < count; i++) {
-            loaded += tables[tableOf(hashes[i])][homes[i]];
-        }
-        return loaded;
+    /** Loads what a search or an insert will read into the processor's cache. The result means nothing. */
+    long touch(long hash) {
+        long[] slots = tables[tableOf(hash)];
+        int slot = home(slots, tagOf(hash));
+        return slots[slot] + slots[Math.min(slot + Long.BYTES, slots.length - 1)];
     }
 
     /** Returns whether it took an empty slot, and not a dead one. */

@@ -1,17 +1,16 @@
 package kestrel.funds.tables;
 
-import java.util.stream.IntStream;
+import static kestrel.state.RecordTable.NONE;
+
 import kestrel.protocol.Action;
-<<<<<<< HEAD
-import kestrel.protocol.OrderField;
-=======
 import kestrel.protocol.Fingerprint;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
+import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
@@ -20,35 +19,46 @@ import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests marked once, by account and client order id, and what became of each. An open order is its own receipt, and is written
- * to the {@link ReceiptFile} as it ends. Any other request is written there as it is decided.
+ * The requests marked once, by account and client order id, and what became of each. A table holds those that are still
+ * pending. Finished ones wait there in a queue for a moment, and are then moved to the {@link ReceiptFile}.
  */
 public final class Receipts {
+    // As in a {@link Receipt}.
+    private static final int FINGERPRINT = 0;
+
+    private static final int KIND = 1;
+
+    private static final int PRICE = 2;
+    private static final int TOTAL = 3;
+
+    private static final int DETAIL = 4;
+
+    /** While an order is pending, its {@link kestrel.protocol.OrderField#NAME_CHECK}. */
+    private static final int FILLED_VALUE = 5;
+
+    /**
+     * The next in the queue (low half). The high half is the origin, which is negative. Releases up to 0.2.0 had a date there, and
+     * kept the receipt here.
+     */
+    private static final int QUEUE = 6;
+
+    // The rows of {@link #ends}.
+    private static final int OLDEST = 0;
+    private static final int FIRST_UNDATED = 1;
+    private static final int NEWEST = 2;
+    private static final int LAST_DATE = 3;
+
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
 
-    /** At most. */
-    public static final int BYTES = ReceiptFile.MAX_ROW_BYTES + ReceiptIndex.BYTES_PER_ENTRY;
+    public static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
 
-<<<<<<< HEAD
     private final Rules rules;
     private final RecordTable receipts;
     private final LongArray ends;
-=======
-    private final Orders orders;
-    private final Notes notes;
-    private final Rules rules;
 
-    /** Counts the open orders marked once, whose rows cannot be refused when they end. */
-    private final LongArray unwritten;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
-
+    private final Lookahead oldest;
     private final Receipt view = new Receipt();
 
-    // Of the request whose receipt is next. Zero between changes.
-    private int origin;
-    private int nameCheck;
-
-    public final EarlierReceipts earlier;
     public final ReceiptFile file;
     public final ForgottenIds forgotten;
     public final ResendCutoffs cutoffs;
@@ -57,21 +67,12 @@ public final class Receipts {
     /** The number of the latest history that a leader has served, and the time from which it has. */
     private final LongArray served;
 
-<<<<<<< HEAD
     public Receipts(Memory memory, Balances balances, Rules rules) {
         this.rules = rules;
         receipts = memory.newTable(QUEUE + 1);
         ends = memory.newArray();
         oldest = lookahead();
-=======
-    public Receipts(Memory memory, Balances balances, Orders orders, Notes notes, Rules rules) {
-        this.orders = orders;
-        this.notes = notes;
-        this.rules = rules;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
-        earlier = new EarlierReceipts(memory, file);
-        unwritten = memory.addedIn(Rulebook.V0_6).newArray();
         forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances, rules);
         earlierNotes = new EarlierResendNotes(memory, forgotten);
         cutoffs = new ResendCutoffs(memory);
@@ -79,16 +80,18 @@ public final class Receipts {
         served = memory.addedIn(Rulebook.V0_5).newArray();
     }
 
+    public Lookahead lookahead() {
+        return new Lookahead(receipts);
+    }
+
     public long bytes() {
-        return unwritten.get(0) * BYTES + file.bytes() + cutoffs.bytes();
+        return (long) receipts.size() * BYTES + file.bytes() + cutoffs.bytes();
     }
 
     /** Pending or finished. The result is valid until the next call. */
     public @Nullable Receipt lookUp(long account, long clientOrderId) {
-        int order = account < 0 ? RecordTable.NONE : orders.find(account, clientOrderId);
-        return orders.isOnce(order)
-                ? viewOf(order, orders.price(order), orders.openLots(order) + orders.filledLots(order))
-                : file.find(account, clientOrderId);
+        int receipt = find(account, clientOrderId);
+        return receipt == NONE ? file.find(account, clientOrderId) : view(receipt);
     }
 
     /** As {@link #lookUp}, for the first quote with that id and {@link OrderField#ID_APART}. */
@@ -146,7 +149,6 @@ public final class Receipts {
         return ((clientOrderId + (pair + 1L) * ODD) & Long.MAX_VALUE) | 1L << (Long.SIZE - 2);
     }
 
-<<<<<<< HEAD
     /** The slot of a pending receipt. The pair is that of a quote, and otherwise {@link Request#ALL_PAIRS}. */
     public int findPending(long account, long clientOrderId, int quotePair) {
         if (quotePair == Request.ALL_PAIRS) {
@@ -167,23 +169,15 @@ public final class Receipts {
         return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND)) && isOfQuoteOn(pair, view(receipt))
                 ? receipt
                 : NONE;
-=======
-    /** Its place, for {@link ReceiptFile#finish}. The pair is that of a quote, and otherwise {@link Request#ALL_PAIRS}. */
-    public long findPending(long account, long clientOrderId, int quotePair) {
-        long shared = quotePair == Request.ALL_PAIRS ? 0 : file.placeOf(-account, idOnPair(clientOrderId, quotePair));
-        return shared == 0 ? file.placeOf(account, clientOrderId) : shared;
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
-    /** Gives the next receipt what its request carries only as far as the leader. */
-    public void identify(int nextOrigin, int nextNameCheck) {
-        origin = nextOrigin;
-        nameCheck = nextNameCheck;
+    /** The slot of a receipt that has not been filed. */
+    public int find(long account, long clientOrderId) {
+        return receipts.find(account, clientOrderId);
     }
 
-<<<<<<< HEAD
     public long fingerprint(Request request) {
-        return Receipt.fingerprint(request, rules.tellReplacesByTif());
+        return Fingerprint.of(request, rules.tellReplacesByTif());
     }
 
     public void open(Request request) {
@@ -192,72 +186,53 @@ public final class Receipts {
                 shares ? -request.account : request.account,
                 shares ? sharedId(request) : request.clientOrderId,
                 fingerprint(request),
-=======
-    /** A new order must have its note. */
-    public void open(Request request, int order) {
-        if (request.action == Action.NEW && rules.writeReceiptsOnce()) {
-            notes.identify(order, (int) Fingerprint.of(request), origin, nameCheck);
-            identify(0, 0);
-            unwritten.add(0, 1);
-            return;
-        }
-        boolean shares = sharesId(request);
-        add(
-                shares ? -request.account : request.account,
-                shares ? idOnPair(request.clientOrderId, request.pair) : request.clientOrderId,
-                Fingerprint.of(request),
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
                 Receipt.kind(request, Fate.State.PENDING, 0),
                 request.price,
                 request.quantity,
                 request.target);
     }
 
-    public void add(long account, long id, long fingerprint, long kind, long price, long total, long target) {
-        view.set(account, id, kind, price, total, target, 0);
-        view.fingerprint = (int) fingerprint;
-        view.origin = origin;
-        identify(0, 0);
-        if (rules.writeReceiptsOnce()) {
-            file.add(view);
-        } else {
-            earlier.add(view, fingerprint);
-        }
+    public void addFinished(long account, long id, long fingerprint, long kind, long price, long total, long target) {
+        enqueue(add(account, id, fingerprint, kind, price, total, target));
     }
 
-    public void finishOrder(int order, Outcome outcome, long price, long total) {
-        Receipt ended = viewOf(order, price, total);
-        if (rules.writeReceiptsOnce()) {
-            ended.kind = Receipt.finished(ended.kind, outcome);
-            file.add(ended);
-        } else {
-            earlier.finishOrder(ended, outcome);
-        }
+    public void noteName(int receipt, int check) {
+        receipts.set(receipt, FILLED_VALUE, check);
     }
 
-    /** For an order that has a note. One that a split has taken away ends without being finished. */
-    public void onOrderEnded(int order) {
-        if (orders.isOnce(order) && rules.writeReceiptsOnce()) {
-            unwritten.add(0, -1);
-        }
+    /** The {@link kestrel.protocol.OrderField#NAME_CHECK} of an open order, or zero. */
+    public int nameCheckOf(long account, long clientOrderId) {
+        int receipt = find(account, clientOrderId);
+        return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
+                ? (int) receipts.get(receipt, FILLED_VALUE)
+                : 0;
     }
 
-    /** For when the rules of 0.6.0 have begun. */
-    public void adoptEarlier() {
-        notes.adoptEarlier();
-        earlier.handOver(orders, notes, lastDate());
-        unwritten.set(
-                0, IntStream.range(1, orders.slotLimit()).filter(orders::isOnce).count());
+    public void noteOrigin(int receipt, int origin) {
+        receipts.set(receipt, QUEUE, (long) origin << Integer.SIZE | next(receipt));
     }
 
-    /** The date of the receipts that follow, and of the last so many pages. */
-    public void date(long date, int pages) {
-        file.redate(date, pages);
-        cutoffs.forgetOld(Lookahead.GROUP, date);
+    public void finish(int receipt, Outcome outcome) {
+        Invariant.check(receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND)), "a request finishes once");
+        receipts.set(receipt, KIND, Receipt.finished(receipts.get(receipt, KIND), outcome));
+        enqueue(receipt);
+    }
+
+    public void finishOrder(int receipt, Outcome outcome, long price, long total, long filled, long filledValue) {
+        finish(receipt, outcome);
+        receipts.set(receipt, PRICE, price);
+        receipts.set(receipt, TOTAL, total);
+        receipts.set(receipt, DETAIL, filled);
+        receipts.set(receipt, FILLED_VALUE, filledValue);
     }
 
     public long lastDate() {
-        return Math.max(earlier.untracedDate(), file.lastDate());
+        return Math.max(ends.get(LAST_DATE), file.lastDate());
+    }
+
+    /** Up to when a release that kept no {@link ForgottenIds} may have dropped receipts, or zero. */
+    public long untracedDate() {
+        return ends.get(LAST_DATE);
     }
 
     public long servedHistory() {
@@ -273,23 +248,93 @@ public final class Receipts {
         served.set(1, micros);
     }
 
+    /** How many wait to be filed, up to a limit. */
+    public int countFinished(int limit) {
+        int count = 0;
+        for (int receipt = (int) ends.get(OLDEST); count < limit && receipt != NONE; receipt = next(receipt)) {
+            count++;
+        }
+        return count;
+    }
+
+    public void fileOldest(int count, long date) {
+        for (int left = count; left > 0; left -= Lookahead.GROUP) {
+            int group = Math.min(left, Lookahead.GROUP);
+            for (int i = 0, receipt = (int) ends.get(OLDEST); i < group; i++, receipt = next(receipt)) {
+                oldest.addSlot(receipt);
+                file.add(view(receipt), date);
+            }
+            oldest.fetchForRemoval(group);
+            oldest.clear();
+            dropOldest(group);
+        }
+        file.finishAdding();
+        // Each of its rows came with a receipt, so this keeps up.
+        cutoffs.forgetOld(2 * count, date);
+        // Nothing is dated in the table any more.
+        ends.set(FIRST_UNDATED, NONE);
+    }
+
     public void dropOldestPage() {
         forgotten.onPageDropped(file.firstDate());
         file.dropOldestPage(forgotten);
         forgotten.flush();
     }
 
-    private Receipt viewOf(int order, long price, long total) {
-        long kind = Receipt.kind(orders.pair(order), Action.NEW, orders.side(order), Fate.State.PENDING, 0);
-        view.set(
-                orders.account(order),
-                orders.clientOrderId(order),
-                kind,
-                price,
-                total,
-                orders.filledLots(order),
-                notes.filledValue(order));
-        notes.readIdentity(order, view);
+    /** Only the logs of releases up to 0.2.0 call for it. */
+    public void date(long seconds) {
+        ends.set(LAST_DATE, seconds);
+        for (int receipt = (int) ends.get(FIRST_UNDATED); receipt != NONE; receipt = next(receipt)) {
+            receipts.set(receipt, QUEUE, seconds << Integer.SIZE | next(receipt));
+        }
+        ends.set(FIRST_UNDATED, NONE);
+    }
+
+    public void dropOldest(int count) {
+        for (int i = 0; i < count; i++) {
+            int receipt = (int) ends.get(OLDEST);
+            ends.set(OLDEST, next(receipt));
+            receipts.remove(receipt);
+        }
+    }
+
+    private int add(long account, long id, long fingerprint, long kind, long price, long total, long target) {
+        int receipt = receipts.insert(account, id);
+        receipts.set(receipt, FINGERPRINT, fingerprint);
+        receipts.set(receipt, KIND, kind);
+        receipts.set(receipt, PRICE, price);
+        receipts.set(receipt, TOTAL, total);
+        receipts.set(receipt, DETAIL, target);
+        return receipt;
+    }
+
+    private void enqueue(int receipt) {
+        if (ends.get(OLDEST) == NONE) {
+            ends.set(OLDEST, receipt);
+        } else {
+            int newest = (int) ends.get(NEWEST);
+            receipts.set(newest, QUEUE, receipts.get(newest, QUEUE) | receipt);
+        }
+        ends.set(NEWEST, receipt);
+        if (ends.get(FIRST_UNDATED) == NONE) {
+            ends.set(FIRST_UNDATED, receipt);
+        }
+    }
+
+    private int next(int receipt) {
+        return (int) receipts.get(receipt, QUEUE);
+    }
+
+    private Receipt view(int receipt) {
+        view.account = receipts.keyA(receipt);
+        view.clientOrderId = receipts.keyB(receipt);
+        view.fingerprint = (int) receipts.get(receipt, FINGERPRINT);
+        view.origin = Math.min(0, (int) (receipts.get(receipt, QUEUE) >> Integer.SIZE));
+        view.kind = receipts.get(receipt, KIND);
+        view.price = receipts.get(receipt, PRICE);
+        view.total = receipts.get(receipt, TOTAL);
+        view.detail = receipts.get(receipt, DETAIL);
+        view.filledValue = Receipt.isPending(view.kind) ? 0 : receipts.get(receipt, FILLED_VALUE);
         return view;
     }
 }

@@ -61,22 +61,16 @@ public final class ResendCutoffs {
                 || othersMicros(session, account, Request.ALL_PAIRS) >= sinceMicros;
     }
 
-<<<<<<< HEAD
     public void noteSequence(long keyTag, long session, long sequence, long date) {
         if (!hasPassed(keyTag, session, sequence)) {
             int row = sessions.findOrInsert(session, keyTag);
-=======
-    public void noteSequence(long session, long sequence, long date) {
-        if (!hasPassed(session, sequence)) {
-            int row = rowOf(sessions, session, 0, date);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
             sessions.set(row, SEQUENCE, sequence);
             sessions.set(row, DATE, date);
         }
     }
 
     public void noteMassCancel(long session, long account, int pair, long micros, long date) {
-        int row = rowOf(massCancels, account, pair, date);
+        int row = massCancels.findOrInsert(account, pair);
         if (massCancels.get(row, SESSION) != session) {
             massCancels.set(row, OTHERS_MICROS, massCancels.get(row, MICROS));
             massCancels.set(row, SESSION, session);
@@ -98,16 +92,6 @@ public final class ResendCutoffs {
             if (table.inUse(row) && table.get(row, DATE) < date - KEPT_SECONDS) {
                 table.remove(row);
             }
-        }
-        return row;
-    }
-
-    /** Each new row pays for looking at two old ones, so the tables cannot outgrow what is in date. */
-    private int rowOf(RecordTable table, long keyA, long keyB, long date) {
-        int row = table.find(keyA, keyB);
-        if (row == NONE) {
-            forgetOld(2, date);
-            row = table.insert(keyA, keyB);
         }
         return row;
     }

@@ -21,23 +21,12 @@ public final class ValueLimits {
     /** By key, how many those are. */
     private final RecordTable charges;
 
-    /** By account and asset, the tag of the key whose share a limit takes. */
-    private final RecordTable owners;
-
-    /** By key, how many those are. */
-    private final RecordTable counts;
-
     public ValueLimits(Memory memory, Lanes lanes) {
         this.lanes = lanes;
         sums = new FillLimits(memory);
         inFlight = memory.newTable(1);
-<<<<<<< HEAD
         owners = memory.addedIn(Rulebook.V0_6_0).newTable(1);
         charges = memory.addedIn(Rulebook.V0_6_0).newTable(1);
-=======
-        owners = memory.newTable(1);
-        counts = memory.newTable(1);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void onSent(ValueLimit limit, int shards) {
@@ -57,32 +46,13 @@ public final class ValueLimits {
         }
     }
 
-<<<<<<< HEAD
     public long chargedTo(long keyTag) {
         return charges.get(charges.find(keyTag, 0), 0);
-=======
-    public long countOf(long keyTag) {
-        return counts.get(counts.find(keyTag, 0), 0);
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void charge(long account, int asset, long keyTag) {
         owners.set(owners.insert(account, asset), 0, keyTag);
-<<<<<<< HEAD
         charges.add(charges.findOrInsert(keyTag, 0), 0, 1);
-=======
-        counts.add(counts.findOrInsert(keyTag, 0), 0, 1);
-    }
-
-    private void discharge(int owner) {
-        if (owner != NONE) {
-            int key = counts.find(owners.get(owner, 0), 0);
-            owners.remove(owner);
-            if (counts.add(key, 0, -1) == 0) {
-                counts.remove(key);
-            }
-        }
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
     }
 
     public void onSettingAnswered(long account, int asset, int shard) {

@@ -33,10 +33,10 @@ class ReceiptFileTest {
         for (long date = 0; date < 40; date++) {
             for (int left = random.nextInt(date % 20 < 10 ? 20_000 : 50); left > 0; left--) {
                 Receipt receipt = draw(random, ++id);
-                file.turnTo(date);
-                file.add(receipt);
+                file.add(receipt, date);
                 kept.add(new Kept(receipt.account, receipt.clientOrderId, receipt.fingerprint, receipt.fate()));
             }
+            file.finishAdding();
             List<Kept> dropped = new ArrayList<>();
             while (file.startsBefore(date - 3)) {
                 file.dropOldestPage(receipt -> {

@@ -1,5 +1,6 @@
 package kestrel.audit;
 
+import kestrel.protocol.client.Accounts;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +40,8 @@ final class Uncrosses {
 
     /** See {@link #await(long, long)}. */
     static void await(LoopThread loop, Inspector inspector, long toStamp) {
-        long told = ToldStamp.await(loop, inspector);
+        // An uncross that has begun is in the order log, whichever partition is away.
+        long told = ToldStamp.await(loop, inspector, Accounts.none());
         Placement placement =
                 loop.call(() -> Objects.requireNonNull(inspector.venue()).placement());
         BiFunction<String, Integer, Optional<Word>> ask = (twin, shard) -> {

@@ -300,7 +300,7 @@ class PredecessorsTest {
 
     @Test
     void aDiscardedStandbysArchiveDoesNotPassForThePromotedOnes() throws IOException {
-        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77, List.of()));
         ClusterFolder discarded = standby("discarded");
         ClusterFolder live = standby("live");
         var _ = keep(live, "funds-0", Whereabouts.NONE, promoted.sites());
@@ -451,7 +451,7 @@ class PredecessorsTest {
 
     @Test
     void theHeirOfADrillsPromotedStandbyNeedsTheOperatorsWordToo() throws IOException {
-        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77, List.of()));
         ClusterFolder drill = restore(first, ALONE, false);
         DrillMark.set(drill);
         ClusterFolder standby = standbyOf(drill, "standby");
@@ -480,7 +480,7 @@ class PredecessorsTest {
 
         Files.delete(standby.path().resolve("credentials/drill--1"));
         Files.delete(standby.path().resolve("archive/drill"));
-        Venue promoted = ALONE.withSites(Sites.promoted(1, 77));
+        Venue promoted = ALONE.withSites(Sites.promoted(1, 77, List.of()));
         run(standby, Role.FUNDS);
         var _ = keep(standby, "funds-0", Whereabouts.NONE, promoted.sites());
         assertThat(post(restore(standby, promoted, true)).failure()).isEmpty();

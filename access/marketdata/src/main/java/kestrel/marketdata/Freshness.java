@@ -1,10 +1,10 @@
 package kestrel.marketdata;
 
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -58,22 +58,20 @@ final class Freshness {
         }
     }
 
+    /** Shards read the order log if there is one, so a partition that is away hides nothing from them. */
     private void askFunds(long nowNanos) {
         int partitions = Objects.requireNonNull(leaders.venue()).ownership().partitions();
-        LongSummaryStatistics stamps = new LongSummaryStatistics();
-        for (int partition = 0; partition < partitions; partition++) {
-            Link leader = leaders.leader(partition);
-            if (leader == null) {
-                return;
-            }
-            leader.call(MessageType.ASK_LAST_STAMP, new Encoder(0), answer -> {
-                stamps.accept(answer == null ? 0 : answer.i64());
-                if (stamps.getCount() == partitions && stamps.getMin() > 0) {
-                    // A mark stays until it is passed, or a busy shard might never reach one.
-                    fundsStamp = fundsStamp == null ? new Mark(stamps.getMax(), nowNanos) : fundsStamp;
-                    leaders.demand(fundsStamp.end);
-                }
-            });
+        Link leader = leaders.leader(partitions > 1 ? ClusterSpec.ORDER : 0);
+        if (leader == null) {
+            return;
         }
+        leader.call(MessageType.ASK_LAST_STAMP, new Encoder(0), answer -> {
+            long stamp = answer == null ? 0 : answer.i64();
+            if (stamp > 0) {
+                // A mark stays until it is passed, or a busy shard might never reach one.
+                fundsStamp = fundsStamp == null ? new Mark(stamp, nowNanos) : fundsStamp;
+                leaders.demand(fundsStamp.end);
+            }
+        });
     }
 }

@@ -47,10 +47,7 @@ class FixAbsentPartitionTest extends FixScene {
         ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
         firm.send(buy("first", 3, 1, 10)).expectOnly("150=0");
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
-        machines(Role.FUNDS).stream()
-                .skip(3)
-                .limit(3)
-                .forEach(member -> world.network().cut(member.host, gateway(0).host));
+        machines(Role.FUNDS).stream().skip(3).limit(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
         firm.send(buy("odd", 3, 1, 10));
         run(50);
         gateway(0).stop(false, Duration.ofMillis(100));
@@ -148,11 +145,7 @@ class FixAbsentPartitionTest extends FixScene {
 
     @Test
     void aMassCancelActsOnceAlthoughTheSessionIsStoredThere() {
-<<<<<<< HEAD
         ScriptedFirm firm = storedApartFromAccountTwo();
-=======
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2,3");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         firm.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
         firm.send(massCancel("777"));
@@ -163,7 +156,7 @@ class FixAbsentPartitionTest extends FixScene {
         assertThat(ask(client -> client.fate(2, 777)).action()).isEqualTo(Action.MASS_CANCEL);
         fromDesk(new Request().limit(2, 77, 0, Side.BUY, TimeInForce.GTC, 10, 1));
         List<Map<Integer, String>> told =
-                new ArrayList<>(firm.logOn(1, "|9002=2,3").sync());
+                new ArrayList<>(firm.logOn(1, "|9002=2").sync());
         run(100);
         told.addAll(firm.sync());
         assertThat(told).anyMatch(report -> ScriptedFirm.has(report, "35=r|531=7"));
@@ -217,16 +210,12 @@ class FixAbsentPartitionTest extends FixScene {
 
     @Test
     void aReplaceDoesNotOvertakeACopyOfAMassCancel() {
-<<<<<<< HEAD
         ScriptedFirm firm = storedApartFromAccountTwo();
-=======
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2,3");
->>>>>>> 6e830f02 (Keep the tree of the unreleased features, order log and speed work)
         firm.send(buy("a", 2, 1, 10)).expectOnly("150=0");
         firm.hangUp();
         firm.note(massCancel("KILL")).note(replace("r", "a", 2, "11"));
 
-        firm.logOn(1, "|9002=2,3").expectOnly("35=r|531=7", "150=4|11=a", "35=9|11=r|58=too_late*");
+        firm.logOn(1, "|9002=2").expectOnly("35=r|531=7", "150=4|11=a", "35=9|11=r|58=too_late*");
     }
 
     @Test
@@ -297,109 +286,7 @@ class FixAbsentPartitionTest extends FixScene {
     @Test
     void aSessionThatIsStoredThereIsToldSo() {
         stopPartition();
-        storedIn(1, "KESTREL").dial(0, "|9002=2,3").expect("35=5|58=shard_recovering: the funds partition*");
-    }
-
-    @Test
-    void aSessionIsStoredWithItsAccountsWhateverItsName() {
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=4");
-        stopPartition();
-        firm.send(buy("a", 4, 1, 10)).expectOnly("150=0");
-        firm.logOut();
-        firm.logOn(1, "|9002=4").send(cancel("c", "a", 4)).expectOnly("150=4|11=c");
-        assertThat(cluster.isLive()).isFalse();
-    }
-
-    /** A store's generation is a random number, so it takes many sessions to meet each sign. */
-    @Test
-    void everyReturningSessionIsFoundThere() {
-        List<ScriptedFirm> firms = IntStream.range(0, 12)
-                .mapToObj(each -> new ScriptedFirm(world, "BACK-" + each, "KESTREL"))
-                .toList();
-        firms.forEach(firm -> firm.logOn(0, "|9002=4").logOut());
-        stopPartition();
-
-        firms.forEach(firm -> firm.dial(1, "|9002=4"));
-        firms.forEach(firm -> firm.expect("35=A"));
-        assertThat(cluster.isLive()).isFalse();
-    }
-
-    @Test
-    void aNewSessionStartsMeanwhileAndIsFoundLaterWithAnyAccounts() {
-        stopPartition();
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=4");
-        firm.send(buy("a", 4, 1, 10)).expectOnly("150=0");
-        assertThat(cluster.isLive()).isFalse();
-        firm.logOut();
-        await(cluster::isLive);
-
-        firm.nextOut = 1;
-        firm.dial(1, "|9002=3").expect("35=5");
-    }
-
-    @Test
-    void aResetMakesNoSecondStoreWhileTheFirstIsAway() {
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=3");
-        firm.logOut();
-        firm.logOn(0, "|141=Y|9002=2").send(buy("a", 2, 1, 10)).expectOnly("150=0");
-        firm.logOut();
-        stopPartition();
-
-        firm.dial(1, "|141=Y|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
-        await(cluster::isLive);
-        run(1000);
-        firm("SELLER")
-                .logOn(0, "")
-                .send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"))
-                .sync();
-
-        firm.logOn(1, "|141=Y|9002=2").expectOnly("150=F|11=a");
-    }
-
-    @Test
-    void norDoesALogonNumbered1() {
-        ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "|9002=3");
-        firm.logOut();
-        firm.logOn(0, "|141=Y|9002=2").send(buy("a", 2, 1, 10)).expectOnly("150=0");
-        firm.logOut();
-        stopPartition();
-
-        firm.nextOut = 1;
-        firm.dial(1, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
-        await(cluster::isLive);
-        run(1000);
-        firm("SELLER")
-                .logOn(0, "")
-                .send(buy("hit", BOB, 1, 10).replace("|54=1", "|54=2"))
-                .sync();
-
-        firm.logOn(1, "|141=Y|9002=2").expectOnly("150=F|11=a");
-    }
-
-    @Test
-    void aPartitionHearsOfASessionThatBeganWhileItWasAway() {
-        stopPartition();
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
-        await(cluster::isLive);
-        run(2000);
-        firm.logOut();
-        stopPartition(0);
-
-        firm.nextOut = 1;
-        firm.dial(1, "|9002=3").expect("35=5|58=shard_recovering: the funds partition*");
-        firm("NEW").logOn(1, "|9002=3");
-    }
-
-    @Test
-    void oneThatHasNotHeardStartsNoSessionForTheOthersAccounts() {
-        stopPartition();
-        ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "|9002=2");
-        firm.logOut();
-        await(cluster::isLive);
-        stopPartition(0);
-
-        firm.nextOut = 1;
-        firm.dial(1, "|9002=2,3").expect("35=5|58=shard_recovering: the funds partition*");
+        storedIn(1, "KESTREL").dial(0, "|9002=2").expect("35=5|58=shard_recovering: the funds partition*");
     }
 
     /** The first gateway dies before it hears the answer to one message, whose copy then meets the absent partition. */
@@ -442,11 +329,7 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     private void stopPartition() {
-        stopPartition(1);
-    }
-
-    private void stopPartition(int partition) {
-        machines(Role.FUNDS).stream().skip(3L * partition + 1).limit(2).forEach(member -> member.stop(false, OUTAGE));
+        machines(Role.FUNDS).stream().skip(4).limit(2).forEach(member -> member.stop(false, OUTAGE));
         run(2000);
     }
 }

@@ -18,6 +18,7 @@ import kestrel.protocol.OrderField;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.AccountCall;
@@ -190,7 +191,7 @@ final class Queries {
                                             .mapToObj(partition -> obeys(
                                                     partition,
                                                     decided.venueVersion(),
-                                                    operation.needs(partition, after)))
+                                                    !after.rulebook().includes(Rulebook.V0_7) || operation.needs(partition, after)))
                                             .toArray(CompletableFuture<?>[]::new))
                                     .thenApply(_ -> after));
                     if (operation instanceof RelistPair || operation instanceof DelistPair) {
@@ -219,7 +220,10 @@ final class Queries {
                 : venue(owner, venue.version()).thenApply(_ -> venue);
     }
 
-    /** Whatever an absent partition sends the shards later comes after what they have passed by now. */
+    /**
+     * Whatever an absent partition sends the shards later comes after what they have passed by now. From the rules of 0.7 they hold it
+     * to the pair's state.
+     */
     private CompletableFuture<?> obeys(int partition, long version, boolean isNeeded) {
         if (isNeeded) {
             return venue(partition, version);

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import kestrel.client.Markets;
 import kestrel.protocol.Key;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public final class Directory {
 
     public Markets markets() {
         return markets;
+    }
+
+    /** False until the upgrade to 0.7.0 has been finalized. */
+    public boolean hasPublicIds() {
+        return venue.rulebook().includes(Rulebook.V0_7);
     }
 
     /** Null if the key is unknown or revoked, or the secret is wrong. */

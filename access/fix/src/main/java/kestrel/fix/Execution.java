@@ -56,7 +56,7 @@ final class Execution {
     /** Added to the stored side when {@link #keptPublicId} follows. */
     private static final int KEPT_PLACE = 2;
 
-    /** Added to the stored side since release 0.6.0. An earlier one's report had no SecondaryOrderID, so its resend has none. */
+    /** Added to the stored side for {@link #hasPublicId}. A gateway of 0.6.0 cannot load it. */
     private static final int HAS_PUBLIC_ID = 4;
 
     private static final Side[] SIDES = Side.values();
@@ -91,6 +91,9 @@ final class Execution {
     /** For a replace that has kept its order's place. Any other order that comes to rest has the id that its {@link #pairSeq} gives. */
     long keptPublicId;
 
+    /** Whether the venue gave public ids when the report was made. If not, it had no SecondaryOrderID, and so a resend has none. */
+    boolean hasPublicId;
+
     // For a trade.
     long tradeSeq;
     long lastPrice;
@@ -108,7 +111,6 @@ final class Execution {
     int count;
 
     private int flags;
-    private boolean hasPublicId;
 
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
@@ -193,7 +195,7 @@ final class Execution {
                 .varint(orderId)
                 .varint(pair)
                 .varint(pairSeq)
-                .u8(side.ordinal() | HAS_PUBLIC_ID | (keptPublicId == 0 ? 0 : KEPT_PLACE));
+                .u8(side.ordinal() | (hasPublicId ? HAS_PUBLIC_ID : 0) | (keptPublicId == 0 ? 0 : KEPT_PLACE));
         if (keptPublicId != 0) {
             out.signed(keptPublicId);
         }

@@ -399,6 +399,7 @@ final class MessageStore {
     long send(Execution execution) {
         long position = tape.end();
         long nowMillis = nowMillis();
+        execution.hasPublicId = context.hasPublicIds();
         execution.write(beginMessage(TapeRecord.EXECUTION, nowMillis), nowMillis);
         finishMessage(TapeRecord.EXECUTION, nextSeq++, position);
         return tape.end() - 1;

@@ -324,6 +324,11 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     @Override
+    public boolean hasPublicIds() {
+        return thread.directory().hasPublicIds();
+    }
+
+    @Override
     public long nowMicros() {
         return thread.platform().wallMicros();
     }

@@ -32,6 +32,9 @@ interface SessionContext {
     /** Takes a listing that may be later than the gateway's. */
     void learn(Markets other);
 
+    /** See {@link kestrel.doors.Directory#hasPublicIds}. */
+    boolean hasPublicIds();
+
     long nowMicros();
 
     long nanos();

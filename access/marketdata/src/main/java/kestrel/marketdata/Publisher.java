@@ -390,12 +390,13 @@ final class Publisher implements Agent {
             shard.usedNanos = nowNanos;
         }
         if (shard.follower.isLost()) {
-            shard.follower.close();
-            shard.follower = new ShardFollower(mesh, leaders, upstreams, shard.index, twins.get(shard.index));
-            shard.starting.addAll(shard.feeds);
-            shard.starting.removeAll(shard.joining);
+            reload(shard);
         }
         long due = Math.min(shard.follower.step(nowNanos), tellAuctions(shard.follower.mirror));
+        if (shard.follower.lacksPublicIds() && shard.joining.stream().anyMatch(feed -> feed.wantsOrders)) {
+            reload(shard);
+            return nowNanos;
+        }
         if (shard.mayHaveMoves && shard.follower.isReadable()) {
             moveFeeds(shard);
         }
@@ -423,6 +424,14 @@ final class Publisher implements Agent {
         }
         expire(shard.questions, nowNanos, shard.follower.progressNanos());
         return due;
+    }
+
+    /** Each feed starts again with a depth. */
+    private void reload(Shard shard) {
+        shard.follower.close();
+        shard.follower = new ShardFollower(mesh, leaders, upstreams, shard.index, twins.get(shard.index));
+        shard.starting.addAll(shard.feeds);
+        shard.starting.removeAll(shard.joining);
     }
 
     /** Takes each feed of a relisted pair to its next listing, once the mirror has seen the old book emptied. */

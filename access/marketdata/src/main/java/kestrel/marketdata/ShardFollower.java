@@ -39,6 +39,7 @@ final class ShardFollower implements Agent {
     private int nextSlot = BookPage.FIRST_SLOT;
     private int twinInUse;
     private boolean asked;
+    private boolean lacksPublicIds;
     private long askNanos;
     private long progressNanos;
 
@@ -64,6 +65,11 @@ final class ShardFollower implements Agent {
     /** Whether the log no longer reaches back to the mirror, which must then be replaced. */
     boolean isLost() {
         return log != null && (log.isTrimmed() || log.isUnreadableEverywhere());
+    }
+
+    /** Whether it began before the shard gave public ids, so that its own differ from those of other gateways. */
+    boolean lacksPublicIds() {
+        return lacksPublicIds;
     }
 
     /** When a page was last merged. */
@@ -93,6 +99,7 @@ final class ShardFollower implements Agent {
         if (page != null && log != null && log.position() == pagePosition) {
             mirror.merge(page, pageStamp);
             nextSlot = page.nextSlot();
+            lacksPublicIds |= !page.hasPublicIds();
             page = null;
             askNanos = nowNanos;
             progressNanos = nowNanos;

@@ -9,6 +9,7 @@ import kestrel.client.Markets;
 import kestrel.marketdata.Feed;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Reason;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.market.Item;
 import kestrel.protocol.market.ItemCodec;
@@ -64,6 +65,9 @@ final class MarketStream implements WebSocket.Stream {
         Fields fields = exchange.query();
         fields.check(Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
         boolean withOrders = fields.flag(Field.WITH_ORDERS);
+        if (withOrders && !exchange.connection.shift.loop.doors().directory().hasPublicIds()) {
+            throw HttpError.of(Reason.NOT_ACTIVE, "the feed by order starts once the venue's upgrade is finalized");
+        }
         Markets markets = exchange.markets();
         List<String> names = List.of(fields.text(Field.PAIRS).split(",", -1));
         for (String name : names) {

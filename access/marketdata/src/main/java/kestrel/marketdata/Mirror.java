@@ -234,7 +234,7 @@ final class Mirror {
 
     private void rest(long account, long id, int pair, Side side, long price, long open, long publicId) {
         int known = orders.find(account, id);
-        if (known != NONE && orders.get(known, PUBLIC_ID) == publicId) {
+        if (known != NONE && publicId != 0 && orders.get(known, PUBLIC_ID) == publicId) {
             change(known, open - orders.get(known, OPEN), 0);
             orders.set(known, OPEN, open);
             tell(known, 0);

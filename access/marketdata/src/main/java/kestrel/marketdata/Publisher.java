@@ -33,6 +33,7 @@ import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReversedFill;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.market.Depth;
+import kestrel.protocol.market.PairNews;
 import kestrel.protocol.market.Print;
 import kestrel.protocol.market.Reversal;
 import kestrel.protocol.operate.ListingRules;

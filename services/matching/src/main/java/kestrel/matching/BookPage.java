@@ -13,8 +13,9 @@ import kestrel.state.RecordTable;
  * Twins use the same slots, so the pages of one reading may come from either.
  *
  * @param sequences where each pair stands, on the last page only
+ * @param hasPublicIds false, and every order's is zero, under the rules before 0.7
  */
-public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequences) {
+public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequences, boolean hasPublicIds) {
     public static final int FIRST_SLOT = 1;
 
     private static final int SLOTS = 2048;
@@ -56,7 +57,9 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
                 next == RecordTable.NONE ? machine.pairs() : List.of(),
                 (pair, to) -> Sequence.write(machine, pair.id(), to));
         // Last, where a gateway of 0.6.0 leaves them unread.
-        out.raw(publicIds);
+        if (machine.publicIds.areGiven()) {
+            out.blob(publicIds);
+        }
     }
 
     public static BookPage read(Decoder in) {
@@ -66,10 +69,12 @@ public record BookPage(int nextSlot, List<Order> orders, List<Sequence> sequence
         }
         int nextSlot = in.count();
         List<Sequence> sequences = in.list(Sequence::read);
-        if (in.hasRemaining()) {
+        boolean hasPublicIds = in.hasRemaining();
+        if (hasPublicIds) {
+            Decoder ids = in.blob(new Decoder());
             orders.replaceAll(order ->
-                    new Order(order.account, order.id, order.pair, order.side, order.price, order.open, in.signed()));
+                    new Order(order.account, order.id, order.pair, order.side, order.price, order.open, ids.signed()));
         }
-        return new BookPage(nextSlot, orders, sequences);
+        return new BookPage(nextSlot, orders, sequences, hasPublicIds);
     }
 }

@@ -14,6 +14,10 @@ final class PlaceNames {
         ids = memory.newArray();
     }
 
+    boolean areGiven() {
+        return rules.givePublicIds();
+    }
+
     void set(int order, long publicId) {
         if (rules.givePublicIds()) {
             ids.set(order, publicId);

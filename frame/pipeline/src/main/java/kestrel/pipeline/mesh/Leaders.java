@@ -147,7 +147,7 @@ public final class Leaders {
                         "the venue has several funds partitions, and this cluster file has no order log; copy the current one here");
             }
             if (venue == null || venue.rulebook() != committed.rulebook()) {
-                mesh.speak(committed.rulebook());
+                mesh.speak(VersionRange.from(committed.rulebook()));
                 activeListener.accept(committed.rulebook());
             }
             venue = committed;

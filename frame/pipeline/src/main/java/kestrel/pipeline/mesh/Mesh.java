@@ -76,7 +76,7 @@ public final class Mesh implements Agent {
         filed = spec;
         secrets = spec.secret().get();
         this.self = self;
-        versions = spoken(Rulebook.BASE);
+        versions = spoken(VersionRange.from(Rulebook.BASE));
         timeoutNanos = spec.tuning().nanos(Setting.LINK_TIMEOUT_MS);
         tunnels = new Tunnels(this);
         platform.network().paceFor(spec.partitions());
@@ -145,14 +145,14 @@ public final class Mesh implements Agent {
     }
 
     /** Holds for the links that open from now on. A peer that is too old stops by itself, once it hears of the venue. */
-    void speak(Rulebook active) {
-        versions = spoken(active);
+    void speak(VersionRange range) {
+        versions = spoken(range);
     }
 
     /** A tool claims no more than it has heard, since the claim would stop an earlier release's processes. */
-    private VersionRange spoken(Rulebook active) {
+    private VersionRange spoken(VersionRange heard) {
         Rulebook least = ownAddress().isEmpty() ? Rulebook.BASE : filed.leastRulebook();
-        return VersionRange.from(active.includes(least) ? active : least);
+        return new VersionRange(Math.max(heard.active(), least.version()), heard.latest());
     }
 
     /** Throws unless both ends can read each other. A process that is itself too old stops at its next step. */

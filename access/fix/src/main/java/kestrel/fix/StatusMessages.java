@@ -93,7 +93,9 @@ final class StatusMessages {
         Notice.PhaseChanged phase = lastPhase.get(pair.id());
         boolean keepsItsPhase = changed.change() == Notice.Change.FEES || changed.change() == Notice.Change.TERMS;
         return Phase.mayBePaused(pair)
-                && (keepsItsPhase || (phase != null && phase.change().kind().after(Phase.CONTINUOUS).collects()));
+                && (keepsItsPhase
+                        || (phase != null
+                                && phase.change().kind().after(Phase.CONTINUOUS).collects()));
     }
 
     private PlainMessage securityStatus(Notice.PhaseChanged changed, Markets markets) {
@@ -114,7 +116,8 @@ final class StatusMessages {
                         : SecurityTradingStatusValues.Resume;
         };
         if (change.kind() != PhaseChange.Kind.REFERENCE
- && change.kind() != PhaseChange.Kind.DELISTED && isHaltedSince(changed, markets)) {
+                && change.kind() != PhaseChange.Kind.DELISTED
+                && isHaltedSince(changed, markets)) {
             status = SecurityTradingStatusValues.TradingHalt;
         }
         return new PlainMessage(FIX44MsgTypes.SecurityStatus)

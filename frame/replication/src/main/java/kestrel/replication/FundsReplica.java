@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import kestrel.protocol.Rulebook;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -120,8 +121,13 @@ public final class FundsReplica extends Replica {
     boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
         AppliedState applied = sequencer == null && clock.isSet() ? stateToLeadFrom(led) : null;
         if (applied != null && owesHandover(applied)) {
-            if (leaders.leader(ClusterSpec.ORDER) != null) {
-                appendHandover(leader, led, Objects.requireNonNull(applied.venue()));
+            Venue logged = Objects.requireNonNull(applied.venue());
+            if (group.partition == 0 && !logged.rulebook().includes(Rulebook.V0_7)) {
+                // An earlier release's venue. The shards need these rules before the order log feeds them.
+                logAlone(logged.withRulebook(Rulebook.V0_7).nextVersion(), 0);
+                group.note("activates the rules and formats of " + Rulebook.V0_7.release() + ", to move to the order log");
+            } else if (leaders.leader(ClusterSpec.ORDER) != null) {
+                appendHandover(leader, led, logged);
             } else if (leader.needsEntry()) {
                 // The order log's members wait for a committed venue.
                 append(new BatchWriter(0), leader, led);
@@ -204,6 +210,11 @@ public final class FundsReplica extends Replica {
     @Override
     void causeEntryAfter(long stamp) {
         Objects.requireNonNull(sequencer).passStamp(stamp);
+    }
+
+    @Override
+    long stampBeforeStandby() {
+        return sequencer != null && !sequencer.venue().sites().isBound() ? watermark() : 0;
     }
 
     @Override
@@ -314,11 +325,6 @@ public final class FundsReplica extends Replica {
     private void serveSites(Mesh mesh) {
         mesh.onCall(
                 MessageType.ASK_SITES, (_, answer) -> answer.accept(siteStatus().write()));
-        mesh.onCall(MessageType.ASK_STANDBY_HAS, (_, answer) -> {
-            // A standby that is attached later has all that came before.
-            boolean isUnbound = sequencer != null && !sequencer.venue().sites().isBound();
-            answer.accept(lease.standbyHas(isUnbound ? watermark() : 0).write());
-        });
         mesh.onCall(MessageType.CHANGE_SITES, (question, answer) -> {
             Consumer<String> tell = why -> answer.accept(new Encoder().text(why));
             if (standby != null) {

@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.replication.watch.PinKeeper;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +22,7 @@ import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.PinKeeper;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +124,12 @@ public final class OrderReplica extends Replica {
             first.begin(MessageType.DEMAND).i64(stamp);
             first.send();
         }
+    }
+
+    /** It cannot tell, since it may hear of an attachment only after it has ordered later batches. */
+    @Override
+    long stampBeforeStandby() {
+        return 0;
     }
 
     @Override

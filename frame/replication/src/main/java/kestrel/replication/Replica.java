@@ -20,7 +20,6 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
-import kestrel.pipeline.stream.StreamSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.Partner;
 import kestrel.platform.RarePath;
@@ -133,6 +132,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
+        host.mesh().onCall(MessageType.ASK_STANDBY_HAS, (_, answer) -> answer.accept(lease.standbyHas(stampBeforeStandby()).write()));
         host.mesh().onCall(MessageType.ASK_COMMIT, (_, answer) -> {
             if (!leads() || log == null) {
                 answer.accept(new Encoder(0));
@@ -200,6 +200,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** For a leader: has an entry with a later stamp logged soon. */
     abstract void causeEntryAfter(long stamp);
+
+    /** For a leader whose venue has no attached standby, its commit: one that is attached later has all up to there. Otherwise zero. */
+    abstract long stampBeforeStandby();
 
     /** False for a member of a group that is being formed. */
     abstract boolean isFormed();

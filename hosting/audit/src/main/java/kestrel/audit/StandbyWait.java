@@ -1,5 +1,7 @@
 package kestrel.audit;
 
+import java.util.ArrayList;
+import java.util.List;
 import kestrel.pipeline.spec.ClusterSpec;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,7 +54,7 @@ final class StandbyWait {
 
     private void await(long stamp) {
         Patience patience = new Patience(PATIENCE);
-        while (stamp > lastingStamp.get() && loop.call(this::ask)) {
+        while (stamp > lastingStamp.get() && loop.call(() -> ask(stamp))) {
             if (!patience.waitMore(lastingStamp.get())) {
                 throw new CommandException("the ledger goes on with a transfer that the standby has not confirmed;"
                         + " bring that back, or run kestrel standby detach");
@@ -61,14 +63,18 @@ final class StandbyWait {
     }
 
     /** Returns false if there is no standby to wait for. */
-    private boolean ask() {
+    private boolean ask(long stamp) {
         Venue venue = inspector.venue();
         if (venue != null && !appliesTo(venue)) {
             return false;
         }
-        // The ledger has the stamps of the lanes' input.
-        int input = venue != null && venue.listing().partitions() > 1 ? ClusterSpec.ORDER : 0;
-        for (String member : inspector.spec().members(input)) {
+        // The ledger has the order log's stamps, which an idle partition 0 may not have reached.
+        List<String> members = new ArrayList<>(inspector.spec().members(0));
+        if (venue != null && venue.listing().partitions() > 1) {
+            members.addAll(inspector.spec().members(ClusterSpec.ORDER));
+            inspector.demand(stamp);
+        }
+        for (String member : members) {
             inspector.call(member, MessageType.ASK_STANDBY_HAS, new Encoder(0), said -> {
                 if (said != null) {
                     lastingStamp.accumulateAndGet(StandbyHas.read(said).stamp(), Math::max);

@@ -1,9 +1,9 @@
 package kestrel.cluster;
 
-import kestrel.pipeline.health.ProcessStatus;
-import kestrel.pipeline.spec.ClusterSpec;
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Rulebook;
 
 /**
@@ -35,7 +35,9 @@ public final class OneStopUpgrade {
         int least = leastRulebook(folder.file()).version();
         for (ProcessState state : states) {
             ProcessStatus status = state.status();
-            if (status == null ? state.pid().isPresent() && !isRaised : status.release().latestRules() < least) {
+            if (status == null
+                    ? state.pid().isPresent() && !isRaised
+                    : status.release().latestRules() < least) {
                 throw new CommandException("a venue of several funds partitions takes one stop for this upgrade, and "
                         + state.name() + " still runs an earlier release. Nothing was changed;"
                         + " run kestrel down on every host, and then kestrel up");

@@ -1,6 +1,5 @@
 package kestrel.cluster;
 
-import kestrel.pipeline.spec.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
+import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
 import kestrel.protocol.Placement;
 import kestrel.runtime.FolderDisk;

@@ -129,8 +129,7 @@ class RevocationTest extends Story {
     @ValueSource(booleans = {false, true})
     void theAuditAlsoNamesAnOrderThatWasAcceptedJustAfterAFreezeOrAHalt(boolean freezes) {
         FundsState state = group.machine().state();
-        Recorder careless =
-                new Recorder(state, group, new OrderFinder(state, new Waiters(0)));
+        Recorder careless = new Recorder(state, group, new OrderFinder(state, new Waiters(0)));
         client.ask(new Call.Operate(
                 2, 2, freezes ? new SetFrozen(ANN, true) : new SetPairState(BTC_USD, PairState.HALTED)));
         Request order = buy(1, BTC_USD, 1, 1);

@@ -1,11 +1,11 @@
 package kestrel.protocol.operate;
 
-import kestrel.protocol.Rulebook;
 import java.util.List;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
 

@@ -1,6 +1,5 @@
 package kestrel.protocol.operate;
 
-import kestrel.protocol.Rulebook;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Decoder;
@@ -8,6 +7,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 
 /** Tells every process of a new one, or of a new address for one that it knows. */

@@ -82,7 +82,8 @@ public interface Operation {
     default void requireActive(Rulebook active) {
         Declined.unless(
                 active.includes(since()),
-                "that came with release " + since().release() + ", which is not active yet; run upgrade finalize first");
+                "that came with release " + since().release()
+                        + ", which is not active yet; run upgrade finalize first");
     }
 
     /** Whether it is done only once this partition has it. The shards see to what no partition needs to. */

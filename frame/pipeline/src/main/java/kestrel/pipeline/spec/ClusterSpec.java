@@ -1,6 +1,5 @@
 package kestrel.pipeline.spec;
 
-import kestrel.protocol.Rulebook;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import kestrel.platform.Tls;
 import kestrel.protocol.Enrolment;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Split;
 import org.jspecify.annotations.Nullable;
 

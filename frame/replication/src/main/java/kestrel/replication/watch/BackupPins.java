@@ -1,6 +1,5 @@
 package kestrel.replication.watch;
 
-import kestrel.pipeline.spec.ClusterSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import kestrel.pipeline.ArchiveScope;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Placement;

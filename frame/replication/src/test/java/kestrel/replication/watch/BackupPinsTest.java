@@ -1,6 +1,5 @@
 package kestrel.replication.watch;
 
-import kestrel.pipeline.spec.ClusterSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Placement;
 import kestrel.replication.Trio;
 import org.junit.jupiter.api.Test;

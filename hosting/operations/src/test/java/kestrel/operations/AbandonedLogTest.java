@@ -38,7 +38,10 @@ class AbandonedLogTest {
     void whatAMissingOrOlderDiskMayHaveHeldIsListed(String disks, int archived, int listed) {
         List<Long> micros = new ArrayList<>();
 
-        open(disks, archived).read(Cursor.START, entry -> micros.add(Stamp.micros(entry.stamp())));
+        var entries = open(disks, archived).read(Cursor.START);
+        for (var entry = entries.get(); entry != null; entry = entries.get()) {
+            micros.add(Stamp.micros(entry.stamp()));
+        }
 
         assertThat(micros).hasSize(listed).isSorted();
     }

@@ -258,7 +258,7 @@ public final class OrderFile {
 
     private void replace(CsvInput row, long account, long id, int pair) {
         Request replace = order.request.replace(account, id, pair, target(row), 0, 0);
-        replace.market = row.has(TYPE) && row.word(TYPE, TYPES) == Type.MARKET;
+        replace.market = row.has(TYPE) && row.word(TYPE, TYPES) == OrderType.MARKET;
         if (row.has(TIF)) {
             replace.tif = row.word(TIF, TIFS);
         }

@@ -191,7 +191,8 @@ final class Queries {
                                             .mapToObj(partition -> obeys(
                                                     partition,
                                                     decided.venueVersion(),
-                                                    !after.rulebook().includes(Rulebook.V0_7) || operation.needs(partition, after)))
+                                                    !after.rulebook().includes(Rulebook.V0_7)
+                                                            || operation.needs(partition, after)))
                                             .toArray(CompletableFuture<?>[]::new))
                                     .thenApply(_ -> after));
                     if (operation instanceof RelistPair || operation instanceof DelistPair) {

@@ -1,6 +1,5 @@
 package kestrel.cli.host;
 
-import kestrel.cluster.OneStopUpgrade;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import kestrel.cli.warm.CleanStops;
 import kestrel.cli.warm.WarmUp;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.JvmOptions;
+import kestrel.cluster.OneStopUpgrade;
 import kestrel.cluster.Ports;
 import kestrel.cluster.ProcessLock;
 import kestrel.cluster.SpareMachine;

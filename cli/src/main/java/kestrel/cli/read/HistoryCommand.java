@@ -51,7 +51,8 @@ public final class HistoryCommand implements Runnable {
     @Override
     public void run() {
         try (History history = Clients.history(dir.open())) {
-            History.Moment now = history.wholeBefore(Long.MAX_VALUE, Accounts.range(Math.max(0, account), Math.max(0, account)));
+            History.Moment now =
+                    history.wholeBefore(Long.MAX_VALUE, Accounts.range(Math.max(0, account), Math.max(0, account)));
             Pair pair = pairName == null ? null : Arguments.pair(now.listing(), pairName);
             OrderHistory found = OrderHistory.find(now, account, order, pair, period::limit);
             boolean isNarrowed = period.isGiven() && !found.isEmpty();

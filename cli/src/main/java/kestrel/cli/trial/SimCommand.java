@@ -72,7 +72,8 @@ public final class SimCommand implements Runnable {
     /** Off for the same reason. Use it before a release. */
     @Option(
             names = "--everything",
-            description = "All of that traffic, with halts and changes of breakers. With --fix, the quotes are MassQuotes.")
+            description =
+                    "All of that traffic, with halts and changes of breakers. With --fix, the quotes are MassQuotes.")
     boolean withEverything;
 
     /**
@@ -116,7 +117,8 @@ public final class SimCommand implements Runnable {
                     + " runs failed; for a trace, run: kestrel sim --seed "
                     + batch.failures().getFirst().seed() + (machines == 0 ? "" : " --machines " + machines)
                     + (withFix ? " --fix" : "")
-                    + (withEverything ? " --everything" : "") + namedFeatures().stream()
+                    + (withEverything ? " --everything" : "")
+                    + namedFeatures().stream()
                             .map(feature -> " --" + Words.of(feature))
                             .collect(Collectors.joining())
                     + (withSites ? " --sites" : "")

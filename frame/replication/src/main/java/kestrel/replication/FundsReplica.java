@@ -1,6 +1,5 @@
 package kestrel.replication;
 
-import kestrel.protocol.Rulebook;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -22,6 +21,7 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
@@ -125,7 +125,8 @@ public final class FundsReplica extends Replica {
             if (group.partition == 0 && !logged.rulebook().includes(Rulebook.V0_7)) {
                 // An earlier release's venue. The shards need these rules before the order log feeds them.
                 logAlone(logged.withRulebook(Rulebook.V0_7).nextVersion(), 0);
-                group.note("activates the rules and formats of " + Rulebook.V0_7.release() + ", to move to the order log");
+                group.note(
+                        "activates the rules and formats of " + Rulebook.V0_7.release() + ", to move to the order log");
             } else if (leaders.leader(ClusterSpec.ORDER) != null) {
                 appendHandover(leader, led, logged);
             } else if (leader.needsEntry()) {

@@ -132,7 +132,11 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
-        host.mesh().onCall(MessageType.ASK_STANDBY_HAS, (_, answer) -> answer.accept(lease.standbyHas(stampBeforeStandby()).write()));
+        host.mesh()
+                .onCall(
+                        MessageType.ASK_STANDBY_HAS,
+                        (_, answer) -> answer.accept(
+                                lease.standbyHas(stampBeforeStandby()).write()));
         host.mesh().onCall(MessageType.ASK_COMMIT, (_, answer) -> {
             if (!leads() || log == null) {
                 answer.accept(new Encoder(0));

@@ -1,6 +1,5 @@
 package kestrel.audit;
 
-import kestrel.replication.BatchCopies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.SliceReader;
 import kestrel.protocol.Stamp;
+import kestrel.replication.BatchCopies;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.replication.OrderMachine;

@@ -1,14 +1,14 @@
 package kestrel.audit;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.pipeline.spec.ClusterSpec;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.cluster.CommandException;
 import kestrel.history.Page;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;

@@ -1,6 +1,5 @@
 package kestrel.audit;
 
-import kestrel.pipeline.spec.ClusterSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.protocol.Listing;
@@ -110,7 +110,10 @@ public record Survey(Wiring wiring, Map<String, ProcessStatus> processes) {
     public boolean isAway(int group) {
         return wiring.hasOrderLog()
                 && group != ClusterSpec.ORDER
-                && wiring.spec().members(group).stream().filter(processes::containsKey).count() < 2;
+                && wiring.spec().members(group).stream()
+                                .filter(processes::containsKey)
+                                .count()
+                        < 2;
     }
 
     public List<Integer> presentGroups() {

@@ -1,6 +1,5 @@
 package kestrel.audit;
 
-import java.util.function.IntPredicate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.health.Inspector;

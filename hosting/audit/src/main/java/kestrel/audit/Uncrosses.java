@@ -1,6 +1,5 @@
 package kestrel.audit;
 
-import kestrel.protocol.client.Accounts;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +15,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.client.Accounts;
 import kestrel.runtime.LoopThread;
 
 /**

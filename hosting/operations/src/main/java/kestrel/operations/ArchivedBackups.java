@@ -1,7 +1,5 @@
 package kestrel.operations;
 
-import kestrel.log.Cursor;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.audit.RemoteCluster;
 import kestrel.audit.Survey;
 import kestrel.bucket.BucketDisk;
@@ -26,6 +24,7 @@ import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Progress;
 import kestrel.log.Archive;
+import kestrel.log.Cursor;
 import kestrel.operations.BackupShelf.Item;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Disk;
@@ -179,8 +178,13 @@ public final class ArchivedBackups {
     static <T> Optional<T> withLatest(ClusterFolder cluster, Function<Path, T> work) {
         BackupShelf shelf = ownShelf(cluster);
         for (Item item : shelf.finished()) {
-            Optional<T> done = inFolder(ownPlace(cluster), shelf, item, backup ->
-                    BackupCheck.damage(backup).isPresent() ? Optional.empty() : Optional.of(work.apply(backup)));
+            Optional<T> done = inFolder(
+                    ownPlace(cluster),
+                    shelf,
+                    item,
+                    backup -> BackupCheck.damage(backup).isPresent()
+                            ? Optional.empty()
+                            : Optional.of(work.apply(backup)));
             if (done.isPresent()) {
                 return done;
             }
@@ -241,7 +245,11 @@ public final class ArchivedBackups {
     static void pinStart(Site site, List<String> twins, Manifest backup) {
         if (site.folder.spec().tuning().recordMicros() == 0) {
             BackupPins pin = new BackupPins(twins.stream()
-                    .flatMap(twin -> pins(BackupPins.STARTS + twin, backup, Manifest.Part::start, backup.orderPart().isPresent()))
+                    .flatMap(twin -> pins(
+                            BackupPins.STARTS + twin,
+                            backup,
+                            Manifest.Part::start,
+                            backup.orderPart().isPresent()))
                     .toList());
             Survey survey = site.survey();
             backup.fundsParts().stream()
@@ -255,7 +263,11 @@ public final class ArchivedBackups {
     private static Stream<BackupPins.Pin> pins(
             String name, Manifest backup, Function<Manifest.Part, Cursor> place, boolean hasOrderLog) {
         BackupPins.Pin partitions = new BackupPins.Pin(
-                name, backup.partitionParts().stream().map(place).map(Cursor::position).toList());
+                name,
+                backup.partitionParts().stream()
+                        .map(place)
+                        .map(Cursor::position)
+                        .toList());
         long inOrderLog = backup.orderPart().map(place).orElse(Cursor.START).position();
         return hasOrderLog
                 ? Stream.of(partitions, new BackupPins.Pin(BackupPins.ORDER + name, List.of(inOrderLog)))
@@ -266,7 +278,8 @@ public final class ArchivedBackups {
     private static void announce(Site site, NoteBackup note) {
         site.await("funds to log the backup", () -> {
             Survey survey = site.survey();
-            boolean isNoted = survey.isOfStandby() || survey.isAway(0)
+            boolean isNoted = survey.isOfStandby()
+                    || survey.isAway(0)
                     || survey.wiring().venue().placement().backups().contains(note.ends());
             if (!isNoted) {
                 Encoder ends = new Encoder();

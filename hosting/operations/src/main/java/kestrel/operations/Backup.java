@@ -1,7 +1,5 @@
 package kestrel.operations;
 
-import kestrel.pipeline.spec.ClusterSpec;
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,6 +40,7 @@ import kestrel.log.Snapshots;
 import kestrel.pipeline.Rebuilds;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
@@ -129,10 +129,10 @@ public final class Backup {
             return copy(site, path, earlier, archive, null);
         }
         String names = away.stream().map(ServiceNames::funds).collect(Collectors.joining(" and "));
-        Progress.say("the members of " + names + " are away, so the backup has their accounts as the order log knows them");
+        Progress.say(
+                "the members of " + names + " are away, so the backup has their accounts as the order log knows them");
         return ArchivedBackups.withLatest(
-                        site.folder,
-                        base -> copy(site, path, earlier, archive, new AbsentPartitions(site, away, base)))
+                        site.folder, base -> copy(site, path, earlier, archive, new AbsentPartitions(site, away, base)))
                 .orElseThrow(() -> new CommandException("the members of " + names
                         + " are away, and this host's archive has no backup with their accounts; see kestrel status"));
     }
@@ -171,7 +171,9 @@ public final class Backup {
                             // An absent partition is read from the order log.
                             .map(group -> present.contains(group) ? group : ClusterSpec.ORDER)
                             .map(group -> new Prefix(
-                                    furthest(after, ServiceNames.funds(group)).status().end(),
+                                    furthest(after, ServiceNames.funds(group))
+                                            .status()
+                                            .end(),
                                     List.of()))
                             .toList(),
                     stamp,

@@ -101,7 +101,10 @@ public final class Losses {
         ResultReader results = new ResultReader().wrap(entry);
         while (results.hasNext()) {
             LaneRecord kind = results.next();
-            if (kind == LaneRecord.REQUEST && withRequests && !results.request.isTriggered() && !kept.hasRequest(results)) {
+            if (kind == LaneRecord.REQUEST
+                    && withRequests
+                    && !results.request.isTriggered()
+                    && !kept.hasRequest(results)) {
                 addRequest(stamp, results.request);
             } else if (kind == LaneRecord.TRADE && !kept.hasTrade(results)) {
                 addTrade(stamp, asSettled(results.request, results.trade));

@@ -1,12 +1,12 @@
 package kestrel.operations;
 
-import java.util.Map;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.cluster.CommandException;

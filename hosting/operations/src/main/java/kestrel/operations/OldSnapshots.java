@@ -194,10 +194,15 @@ final class OldSnapshots {
                         lane, header, wiring.spec().process(member.process()).partition());
                 Encoder question = new Encoder().text(service).varint(Long.MAX_VALUE);
                 from.write(question);
-                return LaneCursors.isHandedOver(from) || (!hasGapAfter(member.status(), from)
-                        && site.remote
-                                .call(member.process(), MessageType.READ_ARCHIVED, question, Rebuilds::hasEntries)
-                                .orElse(false));
+                return LaneCursors.isHandedOver(from)
+                        || (!hasGapAfter(member.status(), from)
+                                && site.remote
+                                        .call(
+                                                member.process(),
+                                                MessageType.READ_ARCHIVED,
+                                                question,
+                                                Rebuilds::hasEntries)
+                                        .orElse(false));
             });
         });
     }

@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.cluster.OneStopUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.OneStopUpgrade;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.ThisMachine;
 import kestrel.pipeline.health.ProcessStatus;

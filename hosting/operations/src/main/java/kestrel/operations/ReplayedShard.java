@@ -33,7 +33,9 @@ final class ReplayedShard {
 
     /** @param end where the slice's entry ends in its log */
     void offer(int source, long stamp, long end, Decoder slice, Encoder results) {
-        if (slice.hasRemaining() && sources.isOpen(source) && end > start(source).position()) {
+        if (slice.hasRemaining()
+                && sources.isOpen(source)
+                && end > start(source).position()) {
             sources.follow(source, slice);
             start.machine().apply(source, stamp, slice, results);
         }

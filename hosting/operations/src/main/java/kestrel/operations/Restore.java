@@ -22,7 +22,6 @@ import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.Placer;
 import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
-import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.node.Node;

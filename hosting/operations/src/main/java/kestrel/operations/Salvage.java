@@ -1,6 +1,5 @@
 package kestrel.operations;
 
-import kestrel.replication.BatchCopies;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +43,7 @@ import kestrel.protocol.SliceReader;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.ledger.LedgerReader;
+import kestrel.replication.BatchCopies;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
 import kestrel.replication.OfflineLog;
@@ -261,10 +261,12 @@ public final class Salvage {
     private Damaged withOrdered(Damaged one) {
         Prefix own = prefix(one.partition());
         List<Prefix.Held> tail = new ArrayList<>(own.tail());
-        read(ClusterSpec.ORDER, derived.earliest(ServiceNames.ORDER).output(), (_, payload, _) -> BatchCopies.in(payload)
-                .stream()
-                .filter(copy -> copy.partition() == one.partition() && copy.start() >= own.end())
-                .forEach(copy -> graft(copy, own.end(), tail)));
+        read(
+                ClusterSpec.ORDER,
+                derived.earliest(ServiceNames.ORDER).output(),
+                (_, payload, _) -> BatchCopies.in(payload).stream()
+                        .filter(copy -> copy.partition() == one.partition() && copy.start() >= own.end())
+                        .forEach(copy -> graft(copy, own.end(), tail)));
         prefixes.set(one.partition(), new Prefix(own.end(), tail));
         long lastStamp = tail.isEmpty() ? one.lastStamp() : tail.getLast().stamp();
         return new Damaged(one.partition(), one.survivor(), one.commitStamp(), lastStamp);

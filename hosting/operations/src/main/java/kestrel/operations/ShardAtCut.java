@@ -1,8 +1,7 @@
 package kestrel.operations;
 
-import kestrel.pipeline.stream.LaneCursors;
-import java.util.ArrayList;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import kestrel.log.SnapshotHeader;
 import kestrel.matching.WorkBudget;
 import kestrel.node.Machines;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.ResultReader;
@@ -84,7 +84,10 @@ record ShardAtCut(Site site, Survey survey, List<Prefix> prefixes, long cut) {
                 .map(found -> fetch(found.getKey(), found.getValue().number(), machines))
                 .orElseGet(() -> {
                     Memory empty = new Memory();
-                    return new Restored<>(machines.apply(empty), empty, SnapshotHeader.empty(survey.wiring().firstInputs(shard)));
+                    return new Restored<>(
+                            machines.apply(empty),
+                            empty,
+                            SnapshotHeader.empty(survey.wiring().firstInputs(shard)));
                 });
     }
 

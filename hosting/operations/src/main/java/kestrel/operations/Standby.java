@@ -153,7 +153,10 @@ public final class Standby {
                 Progress.say("the witness now names this site; waiting for the other's lease to run out");
             }
         }
-        Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
+        Site.await(
+                "this site to take over",
+                timeout,
+                () -> Site.unless(view().hasLeader() && isEveryGroupLed(), "funds has no leader yet"));
         remark("promote the standby site");
         return venue(
                 promoted -> promoted.sites().live() >= cluster.folder().file().site());

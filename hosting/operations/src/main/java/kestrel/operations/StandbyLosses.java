@@ -1,20 +1,14 @@
 package kestrel.operations;
 
-import org.jspecify.annotations.Nullable;
-import kestrel.replication.OrderMachine;
-import kestrel.protocol.operate.RelistPair;
-import kestrel.pipeline.stream.LaneCursors;
-import kestrel.pipeline.spec.Wiring;
-import kestrel.pipeline.spec.ClusterSpec;
-import java.util.function.Supplier;
-import java.util.PriorityQueue;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.audit.History;
@@ -32,7 +26,10 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotFile;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.Store;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Wiring;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -42,11 +39,14 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.RelistPair;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
+import kestrel.replication.OrderMachine;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds on the old site's disks what a forced promotion lost. The requests are in its funds log. A shard tells its results before it
@@ -112,7 +112,9 @@ public final class StandbyLosses {
                             since.stream().filter(ListAsset.class::isInstance).count()),
                     withoutLast(
                             listing.pairs(),
-                            since.stream().filter(one -> one instanceof ListPair || one instanceof RelistPair).count()));
+                            since.stream()
+                                    .filter(one -> one instanceof ListPair || one instanceof RelistPair)
+                                    .count()));
         }
     }
 
@@ -184,12 +186,15 @@ public final class StandbyLosses {
                 .mapToObj(source -> logs.get(source).read(firstNeeded(source, logs.get(source), shards)))
                 .toList();
         PriorityQueue<Batch> merge = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.entry.stamp()));
-        IntStream.range(0, readers.size()).forEach(source -> offer(source, readers.get(source).get(), false, merge));
+        IntStream.range(0, readers.size())
+                .forEach(source -> offer(source, readers.get(source).get(), false, merge));
         BatchReader reader = new BatchReader();
         FeedbackCursors unused = new FeedbackCursors(List.of());
         for (Batch batch = merge.poll(); batch != null; batch = merge.poll()) {
             reader.read(batch.entry.payload(), unused);
-            for (int lane = 0; lane < Math.min(reader.laneLimit(), venue.listing().lanes()); lane++) {
+            for (int lane = 0;
+                    lane < Math.min(reader.laneLimit(), venue.listing().lanes());
+                    lane++) {
                 visitor.visit(batch, lane, reader.slice(lane));
             }
             offer(batch.source, readers.get(batch.source).get(), batch.isLost, merge);

@@ -47,7 +47,10 @@ class FixAbsentPartitionTest extends FixScene {
         ScriptedFirm firm = storedIn(0, "KESTREL").logOn(0, "");
         firm.send(buy("first", 3, 1, 10)).expectOnly("150=0");
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(Duration.ofSeconds(2)));
-        machines(Role.FUNDS).stream().skip(3).limit(3).forEach(member -> world.network().cut(member.host, gateway(0).host));
+        machines(Role.FUNDS).stream()
+                .skip(3)
+                .limit(3)
+                .forEach(member -> world.network().cut(member.host, gateway(0).host));
         firm.send(buy("odd", 3, 1, 10));
         run(50);
         gateway(0).stop(false, Duration.ofMillis(100));

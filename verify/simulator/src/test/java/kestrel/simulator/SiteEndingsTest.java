@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -90,7 +91,7 @@ class SiteEndingsTest {
             SimSite promoted = sites.standby;
             sites.insist(promoted, Kind.HAND_OVER, sites::isPromoted);
             // Attached from the start, to a standby that never answers.
-            Sites next = Sites.promoted(1, 0)
+            Sites next = Sites.promoted(1, 0, List.of())
                     .paired(9, "witness", sites.lease.toMillis())
                     .attachedAt(1);
             insist(sites, promoted, new SiteRequest(Kind.PAIR, next), Stage.ATTACHED);

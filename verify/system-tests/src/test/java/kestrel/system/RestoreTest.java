@@ -1,8 +1,5 @@
 package kestrel.system;
 
-import kestrel.replication.BatchCopies;
-import kestrel.log.Entry;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,12 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.client.BlockingClient;
 import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
+import kestrel.log.Entry;
 import kestrel.log.Folder;
 import kestrel.log.LoneFile;
 import kestrel.log.Segments;
@@ -32,6 +31,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
+import kestrel.replication.BatchCopies;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,7 +85,9 @@ class RestoreTest {
         }
 
         // This leaves the logs where the fork has been made, and clients have not heard of it.
-        cutArchive("funds-order", entry -> BatchCopies.in(entry.payload()).stream().anyMatch(copy -> copy.partition() == 1));
+        cutArchive(
+                "funds-order",
+                entry -> BatchCopies.in(entry.payload()).stream().anyMatch(copy -> copy.partition() == 1));
         assertThat(restore("forked").err()).contains("the archive of funds-1 ends at", "are left out");
         try (TestCluster restored = open("forked")) {
             assertThat(restored.folder.spec().groups()).containsExactly(0, 1, ClusterSpec.ORDER);
@@ -146,7 +148,8 @@ class RestoreTest {
                 cutArchive("funds-1", Long.parseLong(column(before.get(1), TIME)));
                 int pair = listing.pairs().getFirst().id();
                 client.send(new Request().limit(account, 999_998, pair, Side.BUY, TimeInForce.GTC, 10_000, 100), 0);
-                client.send(new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.GTC, 10_000, 100), 0);
+                client.send(
+                        new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.GTC, 10_000, 100), 0);
                 client.drain();
                 client.transfer(new TransferBatch("payout", List.of(new Call.Transfers.Row(account, 0, -1))), _ -> {});
             }

@@ -241,7 +241,7 @@ final class OrderTable {
 
     /** Its label is empty if the order's number is its name. */
     OrderState state(int row) {
-        return new OrderState(
+        return OrderState.stored(
                 label(row), rows.get(row, PRICE), rows.get(row, TOTAL), rows.get(row, FILLED), rows.get(row, VALUE));
     }
 
@@ -345,7 +345,7 @@ final class OrderTable {
         rows.set(row, PRICE, state.price());
         rows.set(row, TOTAL, state.total());
         rows.set(row, FILLED, state.filled());
-        rows.set(row, VALUE, state.filledValue());
+        rows.set(row, VALUE, state.valueOrStopPrice());
         rows.set(row, LISTED_AT, listedAt);
         rows.set(row, FIRST_NAME, firstName);
         rows.set(row, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
@@ -363,7 +363,7 @@ final class OrderTable {
         if (state.filled() == 0 || state.filledValue() != 0 || filled + lots != state.filled()) {
             return state;
         }
-        long value = OrderState.valueAfter(filled, rows.get(row, VALUE), price, lots);
+        long value = OrderState.valueAfter(filled, filled == 0 ? 0 : rows.get(row, VALUE), price, lots);
         return new OrderState(state.label(), state.price(), state.total(), state.filled(), value);
     }
 

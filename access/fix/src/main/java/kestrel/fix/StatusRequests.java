@@ -324,7 +324,7 @@ final class StatusRequests {
 
     /** An order that is still taking does not rest yet. */
     private void addPlaced(Report event, List<OpenOrder> open) {
-        if (event.event != Event.RESTING && event.request != null) {
+        if (event.event != Event.RESTING && event.event != Event.WAITING && event.request != null) {
             return;
         }
         OrderState state = requireNonNullElse(event.order, new OrderState("", event.price, event.quantity, 0, 0));

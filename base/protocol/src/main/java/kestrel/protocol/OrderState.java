@@ -46,12 +46,7 @@ public record OrderState(String label, long price, long total, long filled, long
     }
 
     public void write(Encoder out) {
-        writeAmounts(out.ascii(label));
-    }
-
-    /** All but the label. */
-    public void writeAmounts(Encoder out) {
-        out.varint(price).varint(total).varint(filled).varint(filled == 0 ? stopPrice : filledValue);
+        write(label, price, total, filled, valueOrStopPrice(), out);
     }
 
     /** For a caller that would make a state only to write it. */
@@ -63,11 +58,17 @@ public record OrderState(String label, long price, long total, long filled, long
         return readAfter(RequestOptions.readLabel(in), in);
     }
 
-    public static OrderState readAfter(String label, Decoder in) {
-        long price = in.varint();
-        long total = in.varint();
-        long filled = in.varint();
-        long last = in.varint();
+    static OrderState readAfter(String label, Decoder in) {
+        return stored(label, in.varint(), in.varint(), in.varint(), in.varint());
+    }
+
+    /** From four numbers, of which the last is {@link #valueOrStopPrice}. */
+    public static OrderState stored(String label, long price, long total, long filled, long last) {
         return new OrderState(label, price, total, filled, filled == 0 ? 0 : last, filled == 0 ? last : 0);
+    }
+
+    /** No order has both, so they are stored as one. */
+    public long valueOrStopPrice() {
+        return filled == 0 ? stopPrice : filledValue;
     }
 }

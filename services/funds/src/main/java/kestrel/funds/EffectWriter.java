@@ -357,7 +357,8 @@ final class EffectWriter implements FeedbackReducer {
 
     private void onOrderDone(@Nullable OrderState tracked) {
         if (tracked != null && tracked.waits()) {
-            onStopPrice(results.account, results.clientOrderId, 0);
+            // Its receipt keeps the price, which funds has not heard of if the stop ends as it arrives.
+            onStopPrice(results.account, results.clientOrderId, tracked.stopPrice());
         }
         Kind kind = tracked == null ? Kind.END : Kind.TRACKED_END;
         int effect = write(kind, 0, results.account, results.clientOrderId, results.released);

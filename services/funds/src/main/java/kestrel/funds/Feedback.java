@@ -190,6 +190,9 @@ final class Feedback {
         if (state.orders.isOnce(order)) {
             recorder.finishOrder(order, effect.outcome(), terms.i64(), terms.i64());
         }
+        if (state.orders.filledLots(order) == 0 && state.stops.of(order) != 0) {
+            recorder.setStopPrice(order, 0);
+        }
         recorder.end(order, effect.units());
     }
 

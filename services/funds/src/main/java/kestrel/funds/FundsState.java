@@ -482,8 +482,9 @@ public final class FundsState {
     /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
     void finishOrder(int order, Outcome outcome, long price, long total) {
         int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
+        long filled = orders.filledLots(order);
         receipts.finishOrder(
-                receipt, outcome, price, total, orders.filledLots(order), notes.filledValue(noteOf(order)));
+                receipt, outcome, price, total, filled, filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */

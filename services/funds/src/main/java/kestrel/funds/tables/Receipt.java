@@ -36,6 +36,7 @@ public final class Receipt {
     /** An order's filled lots, or another request's target. */
     long detail;
 
+    /** Or the stop price of an order that ended before it entered its book. See {@link OrderState#stored}. */
     long filledValue;
 
     /** The ending is an outcome or a reason. */
@@ -118,7 +119,7 @@ public final class Receipt {
                 pair(),
                 Side.values()[byteOf(kind, SIDE_SHIFT)],
                 action == Action.NEW ? 0 : detail,
-                new OrderState("", price, total, action == Action.NEW ? detail : 0, filledValue));
+                OrderState.stored("", price, total, action == Action.NEW ? detail : 0, filledValue));
     }
 
     void write(Encoder out) {

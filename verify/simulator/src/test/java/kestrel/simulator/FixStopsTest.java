@@ -1,0 +1,54 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A stop is called one in every report, until it enters its book. */
+class FixStopsTest extends FixScene {
+    private final ScriptedFirm firm = firm("STOPS").logOn(0, "");
+
+    @Test
+    void theStatusOfACancelledStopHasItsStopPrice() {
+        firm.send(buyStop("a", 12)).expectOnly("150=0|40=4|99=12");
+        firm.send(cancel("c", "a", 1)).expectOnly("150=4|40=4|99=12");
+
+        firm.send(status("a")).expectOnly("150=I|39=4|40=4|99=12");
+    }
+
+    @Test
+    void soHasThatOfAStopThatNeverWaited() {
+        firm.send(buy("first", 1, 1, 10)).expectOnly("150=0");
+        bobSells(1, 10);
+        firm.expectOnly("150=F");
+        firm.send(buyStop("a", 9)).expectOnly("150=0|40=4", "40=4|99=9|58=would_trigger");
+
+        firm.send(status("a")).expectOnly("150=I|40=4|99=9|58=would_trigger");
+    }
+
+    @Test
+    void soHasTheRejectionOfAnOrderThatUsesItsName() {
+        firm.send(buyStop("a", 12)).expectOnly("150=0");
+        firm.logOut();
+
+        firm.logOn(1, "").send(buy("a", 1, 2, 9)).expectOnly("150=8|103=6|40=4|99=12");
+    }
+
+    @Test
+    void aStopThatHasEnteredIsAPlainOrderInItsStatus() {
+        firm.send(buyStop("a", 10)).send(buy("first", 1, 1, 10)).expectOnly("150=0", "150=0");
+        bobSells(1, 10);
+        firm.expectOnly("150=F|11=first", "150=D|11=a|40=2");
+        firm.send(cancel("c", "a", 1)).expectOnly("150=4|40=2");
+
+        assertThat(firm.send(status("a")).expect("150=I|39=4|40=2")).doesNotContainKey(99);
+    }
+
+    private static String buyStop(String id, long stopPrice) {
+        return buy(id, 1, 1, 5).replace("|40=2", "|40=4") + "|99=" + stopPrice;
+    }
+
+    private static String status(String id) {
+        return "35=H|1=1|11=" + id;
+    }
+}

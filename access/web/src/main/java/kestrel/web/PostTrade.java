@@ -66,8 +66,11 @@ final class PostTrade implements Calls.Body {
                         .endObject();
             } else if (kind == LedgerRecord.TRANSFER) {
                 Notices.write(Notice.Transferred.of(timeMicros, record.transfer), markets, out)
-                        .number("history", markets.listing().historyAt(timeMicros))
-                        .endObject();
+                        .number("history", markets.listing().historyAt(timeMicros));
+                if (!record.transfer.keyId.isEmpty()) {
+                    out.text("key", record.transfer.keyId);
+                }
+                out.endObject();
             } else if (reversal != null
                     && (sees(reversal.base().payer()) || sees(reversal.base().receiver()))) {
                 writeTrade("reversal", timeMicros, reversal, markets, out);

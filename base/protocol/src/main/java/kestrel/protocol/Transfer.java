@@ -9,6 +9,9 @@ public final class Transfer {
     /** The id of its batch, which its sender chose. Empty if it was made before release 0.3.0. */
     public String reference = "";
 
+    /** The id of the key that sent it. Empty if it was made before the rules of release 0.7.0. */
+    public String keyId = "";
+
     public Transfer set(long account, int asset, long units) {
         this.account = account;
         this.asset = asset;

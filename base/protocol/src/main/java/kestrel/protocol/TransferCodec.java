@@ -2,33 +2,69 @@ package kestrel.protocol;
 
 /**
  * Writes or reads the transfers of one slice or ledger entry. Two flags in a record's first byte say whether a reference
- * follows, or is that of the transfer before. Releases before 0.3.0 set neither.
+ * follows, or is that of the transfer before. Releases before 0.3.0 set neither. A third says that a byte of further flags
+ * comes next, two of which say the same of the key's id. Only the rules of 0.7.0 set it.
  */
 public final class TransferCodec {
     private static final int NEW_REFERENCE = 1 << 5;
     private static final int SAME_REFERENCE = 1 << 6;
+    private static final int FURTHER_FLAGS = 1 << 7;
 
-    private String last = "";
+    private static final int NEW_KEY = 1;
+    private static final int SAME_KEY = 1 << 1;
+
+    private final RepeatedText references = new RepeatedText(NEW_REFERENCE, SAME_REFERENCE);
+    private final RepeatedText keys = new RepeatedText(NEW_KEY, SAME_KEY);
 
     public void reset() {
-        last = "";
+        references.last = "";
+        keys.last = "";
     }
 
     public void write(int kindByte, Transfer transfer, Encoder out) {
-        String reference = transfer.reference;
-        int flag = reference.isEmpty() ? 0 : reference.equals(last) ? SAME_REFERENCE : NEW_REFERENCE;
-        out.u8(kindByte | flag).varint(transfer.account).varint(transfer.asset).signed(transfer.units);
-        if (flag == NEW_REFERENCE) {
-            out.text(reference);
-            last = reference;
+        int further = keys.flag(transfer.keyId);
+        out.u8(kindByte | references.flag(transfer.reference) | (further == 0 ? 0 : FURTHER_FLAGS));
+        out.varint(transfer.account).varint(transfer.asset).signed(transfer.units);
+        references.write(transfer.reference, out);
+        if (further != 0) {
+            keys.write(transfer.keyId, out.u8(further));
         }
     }
 
     public void read(int firstByte, Decoder in, Transfer into) {
         into.set(in.varint(), in.count(), in.signed());
-        if ((firstByte & NEW_REFERENCE) != 0) {
-            last = in.text();
+        into.reference = references.read(firstByte, in);
+        int further = (firstByte & FURTHER_FLAGS) == 0 ? 0 : in.u8();
+        into.keyId = keys.read(further, in);
+    }
+
+    /** A text that is stored once for a run of transfers that share it. An empty one has neither flag. */
+    private static final class RepeatedText {
+        private final int newFlag;
+        private final int sameFlag;
+        private String last = "";
+
+        RepeatedText(int newFlag, int sameFlag) {
+            this.newFlag = newFlag;
+            this.sameFlag = sameFlag;
         }
-        into.reference = (firstByte & (NEW_REFERENCE | SAME_REFERENCE)) == 0 ? "" : last;
+
+        int flag(String text) {
+            return text.isEmpty() ? 0 : text.equals(last) ? sameFlag : newFlag;
+        }
+
+        void write(String text, Encoder out) {
+            if (flag(text) == newFlag) {
+                out.text(text);
+                last = text;
+            }
+        }
+
+        String read(int flags, Decoder in) {
+            if ((flags & newFlag) != 0) {
+                last = in.text();
+            }
+            return (flags & (newFlag | sameFlag)) == 0 ? "" : last;
+        }
     }
 }

@@ -133,6 +133,11 @@ public final class Rules {
         return reach(Rulebook.V0_6_0);
     }
 
+    /** A transfer's record names the key that sent it. */
+    public boolean recordKeyOfTransfers() {
+        return reach(Rulebook.V0_7);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -92,6 +92,16 @@ public final class Columns {
         return reference.isEmpty() ? out.empty() : out.anyText(reference);
     }
 
+    /** The key that sent a deposit or withdrawal, or that reversed a trade. */
+    public CsvOutput key(LedgerRecord kind, LedgerReader record) {
+        String keyId = switch (kind) {
+            case TRANSFER -> record.transfer.keyId;
+            case OPERATION -> record.operated().keyId();
+            case TRADE, PAIR -> "";
+        };
+        return keyId.isEmpty() ? out.empty() : out.anyText(keyId);
+    }
+
     /** Two columns: the pair and number of the trade that a record is, or reverses. */
     public CsvOutput trade(LedgerRecord kind, LedgerReader record) {
         if (kind == LedgerRecord.TRADE) {

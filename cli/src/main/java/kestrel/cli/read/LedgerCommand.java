@@ -15,7 +15,8 @@ import picocli.CommandLine.Mixin;
         description =
                 "Waits for settlement, then prints the ledger's postings as CSV. Those of one record sum to zero for each asset.")
 public final class LedgerCommand implements Runnable {
-    private static final String HEADER = "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference";
+    private static final String HEADER =
+            "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference,key";
 
     @Mixin
     DirOption dir = new DirOption();
@@ -44,7 +45,8 @@ public final class LedgerCommand implements Runnable {
                         columns.assetAndAmount(asset, units);
                         columns.trade(kind, record);
                         columns.history(stamp, kind, record);
-                        columns.reference(kind, record).endRow();
+                        columns.reference(kind, record);
+                        columns.key(kind, record).endRow();
                     });
                 }
             });

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         description = "Prints an account's opening balances, postings and closing balances for a period, as CSV.")
 public final class StatementCommand implements Runnable {
     private static final String HEADER =
-            "time_us,kind,asset,amount,balance,pair,trade_seq,client_order_id,side,price,quantity,fee,history,reference";
+            "time_us,kind,asset,amount,balance,pair,trade_seq,client_order_id,side,price,quantity,fee,history,reference,key";
     private static final int DETAIL_COLUMNS = 5;
 
     @Mixin
@@ -87,7 +87,8 @@ public final class StatementCommand implements Runnable {
                             ? order(record.trade, asset)
                             : out.empty(DETAIL_COLUMNS);
                     columns.history(stamp, kind, record);
-                    columns.reference(kind, record).endRow();
+                    columns.reference(kind, record);
+                    columns.key(kind, record).endRow();
                 }
             }));
         }
@@ -119,7 +120,7 @@ public final class StatementCommand implements Runnable {
             balances.forEach((asset, units) -> {
                 out.empty().text(kind);
                 columns.asset(asset).empty();
-                columns.amount(asset, units).empty(4 + DETAIL_COLUMNS).endRow();
+                columns.amount(asset, units).empty(5 + DETAIL_COLUMNS).endRow();
             });
         }
     }

@@ -233,7 +233,8 @@ public final class FileDump {
     }
 
     private static String transfer(Transfer transfer) {
-        return "transfer account=%d asset=%d units=%d".formatted(transfer.account, transfer.asset, transfer.units);
+        return "transfer account=%d asset=%d units=%d".formatted(transfer.account, transfer.asset, transfer.units)
+                + (transfer.keyId.isEmpty() ? "" : " key=" + transfer.keyId);
     }
 
     private static String stamp(long stamp) {

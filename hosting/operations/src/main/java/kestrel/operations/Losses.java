@@ -52,7 +52,8 @@ public final class Losses {
         REFERENCE,
         MAKER_FEE,
         TAKER_FEE,
-        TARGET_CLIENT_ORDER_ID
+        TARGET_CLIENT_ORDER_ID,
+        KEY
     }
 
     public static final String HEADER =
@@ -221,6 +222,7 @@ public final class Losses {
         row.put(Column.AMOUNT, listed ? amount(transfer.asset, transfer.units) : BigDecimal.valueOf(transfer.units));
         row.put(Column.DETAIL, transfer.units < 0 ? "withdrawal" : "deposit");
         row.put(Column.REFERENCE, transfer.reference);
+        row.put(Column.KEY, transfer.keyId);
         add("transfer", stamp, row);
     }
 

@@ -4,9 +4,12 @@ import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.Story.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Key;
+import kestrel.protocol.LaneRecord;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -66,6 +69,29 @@ class ActiveVersionTest {
         beginLatestRules();
 
         assertThat(answer(replace)).isEqualTo("repeated");
+    }
+
+    @Test
+    void aTransferNamesTheKeyThatSentItOnlyUnderTheNewRules() {
+        beginLatestRules();
+        Key bank = new Key("bank", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
+        List<Call.Transfers.Row> rows = List.of(
+                new Call.Transfers.Row(ANN, FakeVenue.USD, 5),
+                new Call.Transfers.Row(ANN, FakeVenue.USD, 6),
+                new Call.Transfers.Row(ANN, FakeVenue.USD, -7));
+        trader.ask(new Call.Transfers(1, "wires", "hash", 0, rows.subList(0, 2)));
+        FakeClient.attached(venue, 1, bank, 9).ask(new Call.Transfers(1, "wires", "hash", 0, rows));
+
+        List<String> recorded = new ArrayList<>();
+        for (var batch : venue.batches) {
+            SliceReader slice = new SliceReader().wrap(Decoder.of(batch.slices().getLast()));
+            while (slice.hasNext()) {
+                if (slice.next() == LaneRecord.TRANSFER) {
+                    recorded.add(slice.transfer.units + " by " + slice.transfer.keyId);
+                }
+            }
+        }
+        assertThat(recorded).containsExactly("1000 by ", "5 by operator", "6 by operator", "-7 by bank");
     }
 
     private void beginLatestRules() {

@@ -154,7 +154,7 @@ class BackupTest {
                     .isNotEmpty()
                     .hasSize(all.size() - (int) kept.lines().count());
             assertThat(lost)
-                    .anyMatch(row -> row.matches("transfer,.*,USD,-1,withdrawal,\"wire,9\",,,"))
+                    .anyMatch(row -> row.matches("transfer,.*,USD,-1,withdrawal,\"wire,9\",,,,operator"))
                     .anyMatch(row -> row.matches("operation,[^,]*,7,.*\"freeze account 7 by operator\".*"));
         }
         try (TestCluster restored = restore("saved", "restored")) {

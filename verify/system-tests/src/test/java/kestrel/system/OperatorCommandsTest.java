@@ -332,23 +332,23 @@ class OperatorCommandsTest {
         String statement = succeed("statement --account=4");
         assertThat(rows(statement))
                 .containsExactly(
-                        "deposit,USD,1000,1000,,,,,,,,,gold",
-                        "trade,USD,-42,958,GOLD-USD,1,1,buy,10.5,4,,0,",
-                        "trade,GOLD,3.96,3.96,GOLD-USD,1,1,buy,10.5,4,0.04,0,",
-                        "reverse_trade,USD,42,1000,GOLD-USD,1,,,,,,0,",
-                        "reverse_trade,GOLD,-3.96,0,GOLD-USD,1,,,,,,0,",
-                        "closing,USD,,1000,,,,,,,,,",
-                        "closing,GOLD,,0,,,,,,,,,");
+                        "deposit,USD,1000,1000,,,,,,,,,gold,operator",
+                        "trade,USD,-42,958,GOLD-USD,1,1,buy,10.5,4,,0,,",
+                        "trade,GOLD,3.96,3.96,GOLD-USD,1,1,buy,10.5,4,0.04,0,,",
+                        "reverse_trade,USD,42,1000,GOLD-USD,1,,,,,,0,,operator",
+                        "reverse_trade,GOLD,-3.96,0,GOLD-USD,1,,,,,,0,,operator",
+                        "closing,USD,,1000,,,,,,,,,,",
+                        "closing,GOLD,,0,,,,,,,,,,");
         List<String> times = statement
                 .lines()
                 .map(line -> line.substring(0, line.indexOf(',')))
                 .toList();
         String period = " --from=" + times.get(2) + " --to=" + times.get(4);
         assertThat(rows(succeed("statement --account=4" + period)))
-                .startsWith("opening,USD,,1000,,,,,,,,,")
-                .endsWith("closing,USD,,958,,,,,,,,,", "closing,GOLD,,3.96,,,,,,,,,")
+                .startsWith("opening,USD,,1000,,,,,,,,,,")
+                .endsWith("closing,USD,,958,,,,,,,,,,", "closing,GOLD,,3.96,,,,,,,,,,")
                 .hasSize(5);
-        assertThat(succeed("ledger" + period)).hasLineCount(6).contains(",trade,0,GOLD,0.04,GOLD-USD,1,0,\n");
+        assertThat(succeed("ledger" + period)).hasLineCount(6).contains(",trade,0,GOLD,0.04,GOLD-USD,1,0,,\n");
         assertThat(fail("statement --account=4 --from=01/02/2026")).contains("2026-03-01");
         assertThat(inspect("settlement-0/log/settlement", ".segment") + inspect("../archive/ledger", ".segment"))
                 .contains("ReverseTrade[");

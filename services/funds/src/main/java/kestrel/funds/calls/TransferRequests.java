@@ -219,6 +219,7 @@ public final class TransferRequests {
                     renewDeadline();
                     recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
                     transfer.reference = call.batchId();
+                    transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if (!reason.retryable() && !state.owns(row.account())) {
                     recorder.passRow(batch);

@@ -36,6 +36,7 @@ public final class FolderDisk implements Disk {
     private final Set<OpenOption> openOptions;
     private final boolean syncs;
     private final boolean zeroesUnreadable;
+    private final boolean isWitness;
     private volatile @Nullable Boolean directWritesFit;
 
     public FolderDisk(Path root) {
@@ -43,11 +44,12 @@ public final class FolderDisk implements Disk {
     }
 
     private FolderDisk(Path root, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable) {
-        this(root, root, openOptions, syncs, zeroesUnreadable);
+        this(root, root, openOptions, syncs, zeroesUnreadable, false);
     }
 
     private FolderDisk(
-            Path root, Path mountPoint, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable) {
+            Path root, Path mountPoint, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable, boolean isWitness) {
+        this.isWitness = isWitness;
         this.mountPoint = mountPoint;
         this.zeroesUnreadable = zeroesUnreadable;
         this.syncs = syncs;
@@ -65,7 +67,15 @@ public final class FolderDisk implements Disk {
 
     /** The same, on storage that belongs at a folder above it. */
     public static FolderDisk ofCopies(Path root, Path mountPoint) {
-        return new FolderDisk(root, mountPoint, Set.of(READ, WRITE), true, true);
+        return new FolderDisk(root, mountPoint, Set.of(READ, WRITE), true, true, false);
+    }
+
+    /**
+     * For a folder that decides between hosts. {@link #listAfresh} and {@link #renameIfAbsent} fail unless it is on one of the {@link
+     * WitnessFileSystems} at that moment, since each host has its own mount, and a mount can change.
+     */
+    public static FolderDisk ofWitness(Path root) {
+        return new FolderDisk(root, root, Set.of(READ, WRITE), true, false, true);
     }
 
     /** Its files open without the right to write them. */
@@ -158,6 +168,7 @@ public final class FolderDisk implements Disk {
 
     @Override
     public List<String> listAfresh(String folder) {
+        checkFileSystem();
         try {
             return FreshListing.isLocal(nearestFolder().toPath())
                     ? list(folder)
@@ -178,16 +189,31 @@ public final class FolderDisk implements Disk {
 
     @Override
     public boolean renameIfAbsent(String from, String to) {
+        checkFileSystem();
         try {
             Files.createLink(resolve(to), resolve(from));
         } catch (FileAlreadyExistsException _) {
             return false;
-        } catch (IOException | UnsupportedOperationException _) {
+        } catch (IOException | UnsupportedOperationException e) {
+            // A lock may bind only this host.
+            if (isWitness) {
+                throw failed("link", resolve(to), new IOException(e));
+            }
             // Some file systems have no hard links. Any other cause fails the rename too.
             return renameUnderLock(from, to);
         }
         delete(from);
         return true;
+    }
+
+    private void checkFileSystem() {
+        try {
+            if (isWitness) {
+                WitnessFileSystems.require(nearestFolder().toPath());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(root + " cannot be a witness: " + e.getMessage(), e);
+        }
     }
 
     /** The lock ends with its process. It is waited for only briefly, since its holder may be paused; the caller then tries again later. */

@@ -1,5 +1,7 @@
 package kestrel.runtime;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +55,23 @@ class FreshListingTest {
 
         assertThat(FreshListing.isLocal(Path.of("/witness"), table)).isFalse();
         assertThat(FreshListing.isLocal(Path.of("/witness-2"), table)).isTrue();
+    }
+
+    @Test
+    void onlyKnownFileSystemsMayHoldAWitness() {
+        assertThat(WitnessFileSystems.firstUnknown(List.of("autofs", "ext4", "nfs4"))).isEmpty();
+        for (String type : List.of("fuse.rclone", "fuse.sshfs", "fuse", "cifs", "9p")) {
+            assertThat(WitnessFileSystems.firstUnknown(List.of("ext4", "ext4", type))).contains(type);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWitnessOnAnotherFileSystemNeitherAnswersNorDecides() {
+        FolderDisk witness = FolderDisk.ofWitness(Path.of("/proc/self/witness"));
+
+        assertThatThrownBy(() -> witness.listAfresh("")).hasMessageContaining("on a proc mount");
+        assertThatThrownBy(() -> witness.renameIfAbsent("a", "b")).hasMessageContaining("on a proc mount");
     }
 
     /** It remembers absent names for ever, and a listing until this host makes a file there. */

@@ -41,11 +41,13 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         return new WitnessPlace(path.toString(), null);
     }
 
-    /** Fails if a bucket's server would let both a detach and a promotion write the one verdict. */
+    /** Fails, with the reason, unless the storage lets only one of several writers make a file, and shows that file at once. */
     public void probe(ClusterFolder site) {
         try {
             if (bucketFile != null) {
-                BucketMove.probe(bucket(site, TomlFile.read(bucketFile, ArchivePlace::read)));
+                WitnessProbe.check(bucket(site, TomlFile.read(bucketFile, ArchivePlace::read)));
+            } else {
+                WitnessProbe.check(Path.of(name));
             }
         } catch (UncheckedIOException e) {
             throw new CommandException("the witness cannot be used: " + e.getMessage(), e);
@@ -71,7 +73,7 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
     /** Throws {@code UncheckedIOException} if this host cannot. */
     static Disk open(ClusterFolder site, String name) {
         if (name.startsWith("/")) {
-            return new FolderDisk(Path.of(name));
+            return FolderDisk.ofWitness(Path.of(name));
         }
         Path file = site.credentialFile(CREDENTIAL);
         try {

@@ -1,5 +1,9 @@
 package kestrel.bucket;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.security.cert.CertificateException;
+import java.net.UnknownHostException;
+import java.io.InterruptedIOException;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
@@ -16,7 +20,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import java.net.SocketException;
 import java.net.URI;
 import java.net.URL;
 import java.security.DigestOutputStream;
@@ -59,9 +62,9 @@ final class Bucket {
     private static final int MAX_LISTING_BYTES = 16 << 20;
     private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w{1,80})</Code>");
 
-    /** An answer after which the same request may succeed. */
-    private static final class Passing extends IOException {
-        Passing(String message) {
+    /** A failure that another attempt would only meet again, or that has cost enough time. */
+    private static final class Lasting extends IOException {
+        Lasting(String message) {
             super(message);
         }
     }
@@ -95,7 +98,10 @@ final class Bucket {
 
     /** Empty if there is no such object. */
     OptionalLong size(String path) {
-        return repeat("find", path, () -> {
+        return repeat("find", path, () -> find(path));
+    }
+
+    private OptionalLong find(String path) throws IOException {
             try (ResponseInputStream answer =
                     object(path).method(HttpMethod.HEAD).responseInputStream()) {
                 if (answer.statusCode() == HTTP_NOT_FOUND) {
@@ -105,7 +111,6 @@ final class Bucket {
                 return OptionalLong.of(
                         Long.parseLong(answer.header("Content-Length").orElse("no length")));
             }
-        });
     }
 
     /** The range must lie within the object. */
@@ -115,7 +120,7 @@ final class Bucket {
             try (ResponseInputStream answer = request.responseInputStream()) {
                 expect(position == 0 && answer.statusCode() == HTTP_OK ? HTTP_OK : HTTP_PARTIAL, answer);
                 if (answer.readNBytes(into, 0, length) < length) {
-                    throw new Passing("the answer ended early");
+                    throw new IOException("the answer ended early");
                 }
                 return length;
             }
@@ -147,7 +152,7 @@ final class Bucket {
                 boolean more = page.content("IsTruncated").equals("true");
                 String next = more ? page.content("NextContinuationToken") : "";
                 if (more && (next.isEmpty() || !tokens.add(next))) {
-                    throw new IOException("the server's pages do not advance");
+                    throw new Lasting("the server's pages do not advance");
                 }
                 return next;
             });
@@ -164,7 +169,11 @@ final class Bucket {
         }
         try (ResponseInputStream answer = request.responseInputStream()) {
             expect(HTTP_OK, answer);
-            return XmlElement.parse(new String(answer.readNBytes(MAX_LISTING_BYTES), UTF_8));
+            byte[] page = answer.readNBytes(MAX_LISTING_BYTES);
+            if (page.length < answer.header("Content-Length").map(Long::valueOf).orElse(0L)) {
+                throw new IOException("the answer ended early");
+            }
+            return XmlElement.parse(new String(page, UTF_8));
         }
     }
 
@@ -174,7 +183,12 @@ final class Bucket {
      * generation. So the file is streamed.
      */
     boolean put(String path, DiskFile file, boolean onlyIfAbsent) {
+        AtomicBoolean wasCutOff = new AtomicBoolean();
         return repeat("store", path, () -> {
+            // A server may refuse a large upload by closing the connection, and its answer is then never read.
+            if (onlyIfAbsent && wasCutOff.get() && find(path).isPresent()) {
+                return false;
+            }
             Map<String, String> headers = new HashMap<>();
             headers.put("Content-MD5", md5(file));
             if (onlyIfAbsent) {
@@ -190,17 +204,19 @@ final class Bucket {
             URL url = URI.create(request.presignedUrl(15, TimeUnit.MINUTES).replace(";", "%3B"))
                     .toURL();
             HttpURLConnection connection = connect(url, "PUT", headers);
-            return within(timeout.plusSeconds(file.size() / LEAST_BYTES_PER_SECOND), () -> upload(connection, file));
+            return within(timeout.plusSeconds(file.size() / LEAST_BYTES_PER_SECOND), () -> upload(connection, file, wasCutOff));
         });
     }
 
-    private static boolean upload(HttpURLConnection connection, DiskFile file) throws IOException {
+    private static boolean upload(HttpURLConnection connection, DiskFile file, AtomicBoolean wasCutOff) throws IOException {
+        wasCutOff.set(true);
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(file.size());
         try (OutputStream body = connection.getOutputStream()) {
             copy(file, body);
         }
         try (ResponseInputStream answer = answerOf(connection)) {
+            wasCutOff.set(false);
             if (answer.statusCode() == HTTP_PRECON_FAILED) {
                 return false;
             }
@@ -218,23 +234,22 @@ final class Bucket {
         } catch (ExecutionException e) {
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
         } catch (TimeoutException _) {
-            throw new IOException("it took over " + limit.toSeconds() + " s");
+            throw new Lasting("it took over " + limit.toSeconds() + " s");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IOException(e);
+            throw new InterruptedIOException();
         } finally {
             task.cancel(true);
         }
     }
 
-    /** A timeout is not repeated, since it has cost enough. */
     private <T> T repeat(String verb, String path, Call<T> call) {
         for (int attempt = 1; ; attempt++) {
             try {
                 return call.make();
             } catch (IOException | RuntimeException e) {
                 Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
-                if (attempt == ATTEMPTS || !(cause instanceof Passing || cause instanceof SocketException)) {
+                if (attempt == ATTEMPTS || !mayPass(cause)) {
                     throw new UncheckedIOException(
                             "cannot " + verb + " " + spec + "/" + path + ": " + describe(cause),
                             new IOException(cause));
@@ -243,6 +258,15 @@ final class Bucket {
             long pauseNanos = FIRST_PAUSE_NANOS << (attempt - 1);
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos));
         }
+    }
+
+    /** The JDK reports a broken connection by many kinds of exception, so the failures that last are the ones listed. */
+    private static boolean mayPass(Throwable failure) {
+        return failure instanceof IOException
+                && !(failure instanceof Lasting
+                        || failure instanceof InterruptedIOException
+                        || failure instanceof UnknownHostException
+                        || failure.getCause() instanceof CertificateException);
     }
 
     private static String md5(DiskFile file) throws IOException {
@@ -292,12 +316,12 @@ final class Bucket {
         if (answer.statusCode() != status) {
             Matcher code = ERROR_CODE.matcher(new String(answer.readNBytes(MAX_ERROR_BYTES), UTF_8));
             String message = "the server answered " + answer.statusCode() + (code.find() ? " " + code.group(1) : "");
-            throw ASKS_FOR_RETRY.contains(answer.statusCode()) ? new Passing(message) : new IOException(message);
+            throw ASKS_FOR_RETRY.contains(answer.statusCode()) ? new IOException(message) : new Lasting(message);
         }
     }
 
     private static @Nullable String describe(Throwable cause) {
-        return cause.getClass() == IOException.class || cause instanceof Passing
+        return cause.getClass() == IOException.class || cause instanceof Lasting
                 ? cause.getMessage()
                 : cause.toString();
     }

@@ -21,6 +21,11 @@ import org.junit.jupiter.api.Test;
 class BucketTest {
     private record Answer(int status, String body) {}
 
+    private static final Answer HANG_UP = new Answer(0, "");
+
+    /** More than the sockets' buffers hold, so that a hang-up fails a write. */
+    private static final int LARGE_BYTES = 32 << 20;
+
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     private final List<String> queries = new CopyOnWriteArrayList<>();
     private final HttpServer server;
@@ -29,9 +34,15 @@ class BucketTest {
     BucketTest() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
             try (exchange) {
-                exchange.getRequestBody().readAllBytes();
                 queries.add(exchange.getRequestURI().getQuery());
                 Answer answer = answers.remove();
+                if (answer.equals(HANG_UP)) {
+                    throw new IOException("the server closes the connection, with the body unread");
+                }
+                exchange.getRequestBody().readAllBytes();
+                if (exchange.getRequestMethod().equals("HEAD")) {
+                    exchange.getResponseHeaders().set("Content-Length", "1");
+                }
                 exchange.sendResponseHeaders(answer.status, 0);
                 exchange.getResponseBody().write(answer.body.getBytes(UTF_8));
             }
@@ -72,9 +83,9 @@ class BucketTest {
         List.of(409, 412, 409, 200, 409, 409, 409, 409, 409, 409)
                 .forEach(status -> answers.add(new Answer(status, "")));
 
-        assertThat(bucket.put("f/a", new Zeros(), true)).isFalse();
-        assertThat(bucket.put("f/b", new Zeros(), true)).isTrue();
-        assertThatThrownBy(() -> bucket.put("f/c", new Zeros(), true)).hasMessageContaining("409");
+        assertThat(bucket.put("f/a", new Zeros(10), true)).isFalse();
+        assertThat(bucket.put("f/b", new Zeros(10), true)).isTrue();
+        assertThatThrownBy(() -> bucket.put("f/c", new Zeros(10), true)).hasMessageContaining("409");
     }
 
     @Test
@@ -95,6 +106,23 @@ class BucketTest {
         assertThatThrownBy(() -> bucket.size("f/c")).hasMessageContaining("403");
     }
 
+    @Test
+    void anUploadWhoseConnectionBreaksIsTriedAgain() {
+        answers.addAll(List.of(HANG_UP, new Answer(200, "")));
+        assertThat(bucket.put("f/a", new Zeros(LARGE_BYTES), false)).isTrue();
+
+        answers.addAll(List.of(HANG_UP, new Answer(404, ""), new Answer(200, "")));
+        assertThat(bucket.put("f/b", new Zeros(LARGE_BYTES), true)).isTrue();
+        assertThat(answers).isEmpty();
+    }
+
+    @Test
+    void aServerThatHangsUpOnAnObjectThatExistsHasRefusedIt() {
+        answers.addAll(List.of(HANG_UP, new Answer(200, "")));
+
+        assertThat(bucket.put("f/a", new Zeros(LARGE_BYTES), true)).isFalse();
+    }
+
     private void page(String contents, String nextToken) {
         answers.add(new Answer(200, """
                 <ListBucketResult>%s<IsTruncated>%s</IsTruncated>
@@ -102,18 +130,12 @@ class BucketTest {
                 """.formatted(contents, !nextToken.isEmpty(), nextToken)));
     }
 
-    private static final class Zeros implements DiskFile {
-        private static final int BYTES = 10;
-
-        @Override
-        public long size() {
-            return BYTES;
-        }
-
+    private record Zeros(long size) implements DiskFile {
         @Override
         public int read(long position, byte[] into, int offset, int length) {
-            Arrays.fill(into, offset, offset + BYTES, (byte) 0);
-            return BYTES;
+            int count = (int) Math.min(length, size - position);
+            Arrays.fill(into, offset, offset + count, (byte) 0);
+            return count;
         }
 
         @Override

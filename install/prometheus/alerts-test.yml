@@ -301,6 +301,33 @@ tests:
           - {labels: '{alertname="KestrelStandbyNotReady"}', value: 1}
           - {labels: '{alertname="KestrelWitnessUnreachable"}', value: 1}
 
+  - name: a standby's processes do not count for the live site's, which raises no page once it is superseded
+    interval: 1m
+    input_series:
+      - series: 'kestrel_site_live{job="kestrel", cluster="c", site="0-a", process="funds-0", role="funds"}'
+        values: 1x5 0x5
+      - series: 'kestrel_site_live{job="kestrel", cluster="c", site="1-b", process="funds-0", role="funds"}'
+        values: 0x5 1x5
+      - series: 'up{job="kestrel", cluster="c", site="0-a", process="gateway-0", role="gateway"}'
+        values: 1 0x10
+      - series: 'up{job="kestrel", cluster="c", site="1-b", process="gateway-0", role="gateway"}'
+        values: 1x11
+      - series: 'kestrel_live{job="kestrel", cluster="c", site="1-b", process="gateway-0", role="gateway"}'
+        values: 1x11
+      - series: 'kestrel_service_live{job="kestrel", cluster="c", site="1-b", process="settlement-0", service="settlement"}'
+        values: 1x11
+      - series: 'kestrel_service_live{job="kestrel", cluster="c", site="1-b", process="matching-0", service="transfers"}'
+        values: 1x11
+    promql_expr_test:
+      - expr: &pages group by (alertname, site) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="KestrelNoGateway", site="0-a"}', value: 1}
+          - {labels: '{alertname="KestrelNoSettlement", site="0-a"}', value: 1}
+      - expr: *pages
+        eval_time: 8m
+        exp_samples: []
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

@@ -7,9 +7,14 @@ groups:
       - record: kestrel:service_lag:seconds
         expr: |
           clamp_min(
-            min by (cluster) (max by (cluster, service) (kestrel_service_watermark_seconds{role="funds"}))
-              - on (cluster) group_right kestrel_service_watermark_seconds{role!="funds"},
+            min by (cluster, site) (max by (cluster, site, service) (kestrel_service_watermark_seconds{role="funds"}))
+              - on (cluster, site) group_right kestrel_service_watermark_seconds{role!="funds"},
             0)
+
+      # A standby and a superseded site serve no clients, so the pages about trading leave them out. A site whose funds
+      # members are all silent counts as live.
+      - record: kestrel:site_not_live
+        expr: max by (cluster, site) (kestrel_site_live) == 0
 
       - alert: KestrelProcessDown
         expr: up{job="kestrel"} == 0
@@ -39,42 +44,54 @@ groups:
           summary: "{{ $labels.process }} has not caught up"
           action: Its output says what it waits for.
       - alert: KestrelNoFundsLeader
-        expr: min by (cluster) (kestrel_gateway_unreachable_partitions) > 0
+        expr: |
+          min by (cluster, site) (kestrel_gateway_unreachable_partitions) > 0
+            unless on (cluster, site) kestrel:site_not_live
         for: 15s
         labels: {severity: page}
         annotations:
           summary: No gateway reaches every funds leader, so orders are not accepted
           action: Start the funds members that are down. A member's output says why it cannot rejoin.
       - alert: KestrelNoGateway
-        expr: count by (cluster) (up{job="kestrel", role="gateway"}) unless max by (cluster) (kestrel_live{role="gateway"}) == 1
+        expr: |
+          count by (cluster, site) (up{job="kestrel", role="gateway"}) unless max by (cluster, site) (kestrel_live{role="gateway"}) == 1
+            unless on (cluster, site) kestrel:site_not_live
         for: 15s
         labels: {severity: page}
         annotations:
           summary: No gateway is live, so clients cannot trade
           action: Start the gateways. They go live once they reach funds.
       - alert: KestrelFundsOneFailureFromStopping
-        expr: sum by (cluster, service) (kestrel_service_live{role="funds"}) < 3
+        expr: |
+          sum by (cluster, site, service) (kestrel_service_live{role="funds"}) < 3
+            unless on (cluster, site) kestrel:site_not_live
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.service }} has fewer than three live members"
           action: Bring the missing member back, or replace its machine. Restart no other member meanwhile.
       - alert: KestrelShardUnreachable
-        expr: min by (cluster) (kestrel_gateway_unreachable_shards) > 0
+        expr: |
+          min by (cluster, site) (kestrel_gateway_unreachable_shards) > 0
+            unless on (cluster, site) kestrel:site_not_live
         for: 15s
         labels: {severity: page}
         annotations:
           summary: Some shard has no live twin, so orders for its pairs are refused
           action: Start the matching processes that are down. If both twins stop on one input, set the shard aside.
       - alert: KestrelNoSettlement
-        expr: count by (cluster) (up{job="kestrel"}) unless max by (cluster) (kestrel_service_live{service="settlement"}) == 1
+        expr: |
+          count by (cluster, site) (up{job="kestrel"}) unless max by (cluster, site) (kestrel_service_live{service="settlement"}) == 1
+            unless on (cluster, site) kestrel:site_not_live
         for: 2m
         labels: {severity: page}
         annotations:
           summary: No settlement twin is live. Trading goes on, but proceeds cannot be withdrawn and disks are filling
           action: Start the settlement processes. They catch up by themselves.
       - alert: KestrelNoTransferLane
-        expr: max by (cluster) (kestrel_service_live{service="settlement"}) == 1 unless max by (cluster) (kestrel_service_live{service="transfers"}) == 1
+        expr: |
+          max by (cluster, site) (kestrel_service_live{service="settlement"}) == 1 unless max by (cluster, site) (kestrel_service_live{service="transfers"}) == 1
+            unless on (cluster, site) kestrel:site_not_live
         for: 2m
         labels: {severity: page}
         annotations:
@@ -108,14 +125,16 @@ groups:
           summary: "New orders are refused, because {{ $labels.process }} is short of disk"
           action: Bring back the lagging consumer or the archive, or give the device room. Never delete log files.
       - alert: KestrelOrdersRefused
-        expr: sum by (cluster, reason) (rate(kestrel_funds_refused_total{reason!~"rate_limited|pair_halted|too_many_orders"}[1m])) > 1
+        expr: |
+          sum by (cluster, site, reason) (rate(kestrel_funds_refused_total{reason!~"rate_limited|pair_halted|too_many_orders"}[1m])) > 1
+            unless on (cluster, site) kestrel:site_not_live
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Orders keep being refused as {{ $labels.reason }}"
           action: Look for another alert. If there is none, the venue is offered more than it can carry.
       - alert: KestrelSlowResults
-        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(kestrel_gateway_result_seconds_bucket[5m]))) > 0.1
+        expr: histogram_quantile(0.99, sum by (cluster, site, le) (rate(kestrel_gateway_result_seconds_bucket[5m]))) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -149,11 +168,11 @@ groups:
           summary: "Part of the archive of {{ $labels.service }} is missing, and {{ $labels.process }} has not repaired it"
           action: Its output gives the position. Put that segment back from a backup. For a funds log, take a new backup.
       - alert: KestrelBackupOverdue
-        expr: kestrel_backup_age_seconds > 3 * kestrel_backup_interval_seconds
+        expr: kestrel_backup_age_seconds > 3 * (kestrel_backup_interval_seconds > 0)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The archive of {{ $labels.process }} has no recent backup, so a restore would take long"
+          summary: "The archive of {{ $labels.process }} has no recent backup, so a restore would take long or fail"
           action: Its output names the cause, and so does kestrel backup on its host.
       - alert: KestrelStandbyBehind
         expr: max by (cluster) (kestrel_standby_lag_seconds and kestrel_standby_attached == 1) > 2

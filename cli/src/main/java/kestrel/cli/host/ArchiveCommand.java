@@ -3,7 +3,6 @@ package kestrel.cli.host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,7 +16,6 @@ import kestrel.cluster.HeirDisk;
 import kestrel.cluster.Progress;
 import kestrel.operations.ArchivedBackups;
 import kestrel.platform.Address;
-import kestrel.protocol.Key;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -85,10 +83,7 @@ public final class ArchiveCommand implements Runnable {
         Optional<BucketSpec> used = place.bucket();
         String where;
         if (options != null) {
-            // The id alone would not do, since a restore keeps it. It does change the secret.
-            String own = HexFormat.of().toHexDigits(folder.file().id()) + "-"
-                    + Key.hash(folder.spec().secret().get().origin()).substring(0, 8);
-            BucketSpec bucket = spec(options, used.map(BucketSpec::prefix).orElse(own));
+            BucketSpec bucket = spec(options, used.map(BucketSpec::prefix).orElseGet(folder::defaultPrefix));
             BucketMove move = new BucketMove(folder, bucket);
             move.check();
             // A new key must not wait for the folder, but no process may start on a bucket that lacks the ledger.

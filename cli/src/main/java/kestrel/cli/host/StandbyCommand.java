@@ -1,5 +1,6 @@
 package kestrel.cli.host;
 
+import kestrel.cluster.ArchivePlace;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ public final class StandbyCommand {
                 ClusterFolder made = standby.init(out, witness, plan);
                 System.out.println("the standby is in " + made.path()
                         + "; start it with kestrel up. Give clients its gateways too: " + made.gateways());
+                System.out.println(new ArchivePlace(made)
+                        .bucket()
+                        .map(bucket -> "it archives to the bucket " + bucket)
+                        .orElse("it archives to " + made.archiveDir()
+                                + "; put that on storage which outlasts the site, or give it a bucket with kestrel archive"));
             });
         }
 

@@ -32,6 +32,7 @@ public final class TargetsCommand implements Runnable {
                 group.putObject("labels")
                         .put("__scheme__", schemeAndTarget[0])
                         .put("cluster", HexFormat.of().toHexDigits(folder.file().id()))
+                        .put("site", folder.file().site() + "-" + folder.siteTag())
                         .put("process", member.name())
                         .put("role", Words.of(member.role()))
                         .put("zone", member.zone());

@@ -8,7 +8,6 @@ import java.util.UUID;
 import kestrel.log.Folder;
 import kestrel.pipeline.ArchiveVisits;
 import kestrel.platform.Disk;
-import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 
 /**
@@ -31,8 +30,7 @@ public final class ArchiveOwner {
         this.cluster = cluster;
         this.archive = archive;
         // The number alone would not do, since a standby that is made again has the same.
-        name = PREFIX + cluster.file().site() + "-"
-                + Key.hash(SecretFile.of(cluster).read().origin()).substring(0, 8);
+        name = PREFIX + cluster.file().site() + "-" + cluster.siteTag();
     }
 
     boolean isMarked() {

@@ -200,7 +200,7 @@ public final class ArchivePlace {
         DurableFiles.copy(named, fileIn(backup));
     }
 
-    private static Path fileIn(Path cluster) {
+    static Path fileIn(Path cluster) {
         return cluster.resolve(ClusterFolder.CREDENTIALS).resolve("archive.toml");
     }
 

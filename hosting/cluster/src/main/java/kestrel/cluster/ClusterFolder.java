@@ -1,5 +1,7 @@
 package kestrel.cluster;
 
+import kestrel.protocol.Key;
+import java.util.HexFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +99,16 @@ public final class ClusterFolder {
 
     public ClusterFile file() {
         return file;
+    }
+
+    /** Tells this site from its standbys, and from venues that are restored from it. The cluster's id cannot, since they keep it. */
+    public String siteTag() {
+        return Key.hash(SecretFile.of(this).read().origin()).substring(0, 8);
+    }
+
+    /** The folder that its archive gets in a bucket, unless the operator names another. */
+    public String defaultPrefix() {
+        return HexFormat.of().toHexDigits(file.id()) + "-" + siteTag();
     }
 
     /** What a tool on this machine needs in order to join the cluster. */

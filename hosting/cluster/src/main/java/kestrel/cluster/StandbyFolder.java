@@ -1,5 +1,8 @@
 package kestrel.cluster;
 
+import kestrel.bucket.BucketSpec;
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,6 +35,9 @@ public final class StandbyFolder {
     private final ClusterFolder live;
     private final ClusterFolder standby;
     private final @Nullable ClusterFolder predecessor;
+
+    /** The bucket to which the old site in this folder archived. */
+    private final @Nullable BucketSpec formerBucket;
 
     /**
      * Checks all that it can, and changes nothing.
@@ -66,6 +72,7 @@ public final class StandbyFolder {
                             "the live site listens on " + address + "; choose other hosts or another base port");
                 });
         standby = new ClusterFolder(path, live.file().ofStandby(number, members));
+        formerBucket = findFormerBucket(path).orElse(null);
     }
 
     /** The placement with which a standby is made. It keeps that until it is promoted. */
@@ -143,6 +150,9 @@ public final class StandbyFolder {
                                 List.of())
                         .write(standby);
                 fill.accept(standby);
+                if (formerBucket != null) {
+                    moveArchiveTo(formerBucket);
+                }
                 FolderEdits.complete(standby);
             } catch (IOException | RuntimeException e) {
                 ownParts(path).forEach(ClusterFolder::deleteTree);
@@ -152,6 +162,34 @@ public final class StandbyFolder {
             throw CommandException.cannot("write to", path, e);
         }
         return standby;
+    }
+
+    /** A run that failed has set the old site aside already. */
+    private Optional<BucketSpec> findFormerBucket(Path path) {
+        return Stream.of(path, keptIn(path))
+                .map(ArchivePlace::fileIn)
+                .filter(Files::exists)
+                .findFirst()
+                .map(file -> TomlFile.read(file, ArchivePlace::read));
+    }
+
+    /** It takes a prefix beside the old one, which may hold entries that a forced promotion lost. */
+    private void moveArchiveTo(BucketSpec former) {
+        String prefix = former.prefix().replaceFirst("[^/]+$", standby.defaultPrefix());
+        BucketSpec bucket = new BucketSpec(
+                former.endpoint(), former.region(), former.bucket(), prefix, former.accessKey(), former.secretKey());
+        try {
+            BucketMove move = new BucketMove(standby, bucket);
+            move.check();
+            var _ = move.upload();
+            move.switchOver();
+        } catch (CommandException | UncheckedIOException e) {
+            throw new CommandException(
+                    "the standby cannot archive to the old site's bucket: " + e.getMessage()
+                            + ". Run this again once it can. To give up that bucket, first delete "
+                            + ArchivePlace.fileIn(keptIn(standby.path())),
+                    e);
+        }
     }
 
     /** Its disks are the only record of what a forced promotion lost. The cluster file goes last, so that a rerun finishes this. */

@@ -22,6 +22,8 @@ final class FakeBucket implements AutoCloseable {
 
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
+    volatile boolean isRefusing;
+
     private final HttpServer server;
     private final AtomicInteger checked = new AtomicInteger();
     private final CompletableFuture<Boolean> twoHaveChecked = new CompletableFuture<>();
@@ -53,6 +55,10 @@ final class FakeBucket implements AutoCloseable {
 
     private void answer(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
+        if (isRefusing) {
+            exchange.sendResponseHeaders(403, -1);
+            return;
+        }
         if (!path.startsWith(PATH)) {
             send(exchange, 200, list(exchange.getRequestURI().getQuery().replaceFirst(".*prefix=([^&]*).*", "$1")));
             return;

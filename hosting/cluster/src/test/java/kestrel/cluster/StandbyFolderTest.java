@@ -42,6 +42,21 @@ class StandbyFolderTest {
     }
 
     @Test
+    void anOldSiteKeepsItsBucketUnderANewPrefixAlsoAfterARunThatFailed() throws IOException {
+        try (FakeBucket server = new FakeBucket()) {
+            new ArchivePlace(east).use(server.spec("venues/east"));
+            server.isRefusing = true;
+            assertThatThrownBy(() -> standbyOf(west, east.path(), 20_000)).hasMessageContaining("old site's bucket");
+            server.isRefusing = false;
+
+            ClusterFolder again = standbyOf(west, east.path(), 20_000);
+
+            assertThat(new ArchivePlace(again).bucket()).contains(server.spec("venues/" + again.defaultPrefix()));
+            assertThat(server.objects.keySet()).anyMatch(key -> key.contains("/owner/site-2-"));
+        }
+    }
+
+    @Test
     void itsPlacementDoesNotChangeWithItsZones() {
         List<List<String>> first = StandbyFolder.twins(west);
         String moved = first.getFirst().getFirst();

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Caretaker {
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterFolder folder;
@@ -36,8 +37,11 @@ public final class Caretaker {
     private final Consumer<String> notes;
     private final Duration interval;
     private final Duration pause;
-    /** When the latest backup was begun or, with none, when one was first wanted. Null while this process takes none. */
-    private volatile @Nullable Instant backedUp;
+    /** When the archive's latest backup was begun. The epoch while none is known, so that it shows as overdue. */
+    private volatile Instant backedUp = Instant.EPOCH;
+
+    /** Since when the archive could have had a first backup. */
+    private @Nullable Instant wantedSince;
 
     private String problem = "";
 
@@ -54,10 +58,13 @@ public final class Caretaker {
     public void start() {
         Thread.ofPlatform().name("caretaker").daemon().start(() -> {
             attempt(this::inherit);
+            // These first looks together take no longer than a later pause.
+            for (Duration wait = FIRST_PAUSE; wait.multipliedBy(2).compareTo(pause) < 0; wait = wait.multipliedBy(2)) {
+                sleepAtLeast(wait);
+                attempt(this::backUpNewStandby);
+            }
             while (true) {
-                // Twins that share an archive take turns by chance.
-                LockSupport.parkNanos(
-                        pause.toNanos() + ThreadLocalRandom.current().nextLong(pause.toNanos()));
+                sleepAtLeast(pause);
                 attempt(() -> {
                     inherit();
                     backUpIfDue();
@@ -67,9 +74,8 @@ public final class Caretaker {
     }
 
     public Vitals addTo(Vitals out) {
-        Instant since = backedUp;
         if (holds(out, ServiceNames.SETTLEMENT)) {
-            out.add(Vital.BACKUP_AGE_SECONDS, since == null ? 0 : ChronoUnit.MICROS.between(since, Instant.now()));
+            out.add(Vital.BACKUP_AGE_SECONDS, ChronoUnit.MICROS.between(backedUp, Instant.now()));
             out.add(Vital.BACKUP_INTERVAL_SECONDS, interval.toNanos() / 1000);
         }
         return out;
@@ -110,31 +116,63 @@ public final class Caretaker {
         }
     }
 
+    /** Twins that share an archive take turns by chance. */
+    private static void sleepAtLeast(Duration least) {
+        LockSupport.parkNanos(least.toNanos() + ThreadLocalRandom.current().nextLong(least.toNanos()));
+    }
+
+    /** A standby holds all of the venue's money from its start, and may be promoted at once. */
+    private void backUpNewStandby() {
+        if (looksAfterBackups() && backedUp.equals(Instant.EPOCH) && folder.file().site() > 0) {
+            backUp();
+        }
+    }
+
     private void backUpIfDue() {
-        if (interval.isZero() || !holds(vitals.get(), ServiceNames.SETTLEMENT)) {
-            backedUp = null;
-            return;
+        if (looksAfterBackups() && Instant.now().isAfter(dueAt())) {
+            backUp();
         }
-        Disk archive = new ArchivePlace(folder).openAsOwner();
-        // Storage may be mounted as late as the first trade, and would hide what was written before.
-        if (archive.canChangeFiles()
-                && !archive.isMounted()
-                && vitals.get().get(Vital.SERVICE_TRADES_TOTAL, ServiceNames.SETTLEMENT) == 0) {
-            return;
+    }
+
+    /** Whether this process is to take them. If it holds settlement, this also looks for the latest. */
+    private boolean looksAfterBackups() {
+        if (!holds(vitals.get(), ServiceNames.SETTLEMENT)) {
+            return false;
         }
-        Instant now = Instant.now();
-        Instant before = Objects.requireNonNullElse(backedUp, now);
-        backedUp = before;
         // One that a wrong clock has dated far ahead must not put off the next.
-        Instant latest = new BackupShelf(archive).lastBegun(now.plus(interval)).orElse(before);
-        backedUp = latest;
-        if (now.isAfter(latest.plus(interval))) {
-            try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));
-                    Site site = new Site(cluster, STEP_TIMEOUT)) {
-                notes.accept("has taken a backup, up to "
-                        + ArchivedBackups.take(site).time());
-                backedUp = now;
-            }
+        backedUp = new BackupShelf(new ArchivePlace(folder).openAsOwner())
+                .lastBegun(Instant.now().plus(interval))
+                .orElse(Instant.EPOCH);
+        return !interval.isZero();
+    }
+
+    private Instant dueAt() {
+        boolean isFirstSite = folder.file().site() == 0;
+        if (isFirstSite && mayYetBeMounted()) {
+            return Instant.MAX;
+        }
+        // A test cluster's first backup waits an interval, so that none falls into a short benchmark.
+        if (isFirstSite && folder.file().test() && backedUp.equals(Instant.EPOCH)) {
+            wantedSince = Objects.requireNonNullElseGet(wantedSince, Instant::now);
+            return wantedSince.plus(interval);
+        }
+        return backedUp.plus(interval);
+    }
+
+    /** Storage may be mounted as late as the first trade, and would hide what was written before. */
+    private boolean mayYetBeMounted() {
+        Disk archive = new ArchivePlace(folder).openAsOwner();
+        return archive.canChangeFiles()
+                && !archive.isMounted()
+                && vitals.get().get(Vital.SERVICE_TRADES_TOTAL, ServiceNames.SETTLEMENT) == 0;
+    }
+
+    private void backUp() {
+        Instant begun = Instant.now();
+        try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));
+                Site site = new Site(cluster, STEP_TIMEOUT)) {
+            notes.accept("has taken a backup, up to " + ArchivedBackups.take(site).time());
+            backedUp = begun;
         }
     }
 

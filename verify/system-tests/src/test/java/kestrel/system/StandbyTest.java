@@ -30,7 +30,6 @@ import kestrel.cluster.JavaCommand;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ProcessSpec;
-import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.protocol.client.Accounts;
@@ -61,6 +60,7 @@ class StandbyTest {
                 assertThat(first.run("standby promote").err()).contains("is not a standby's folder");
                 assertThat(init(first, files.resolve("third")).err()).contains("the venue has a standby");
                 assertThat(second.run("balances").err()).contains("only follows");
+                TestCluster.await(() -> hasBackup(second));
                 second.succeed("restart funds-0 settlement-0");
                 second.succeed("audit");
                 second.succeed("backup");
@@ -214,6 +214,11 @@ class StandbyTest {
         } finally {
             process.destroyForcibly().onExit().join();
         }
+    }
+
+    private static boolean hasBackup(TestCluster site) {
+        Disk archive = FolderDisk.readOnly(site.folder.archiveDir());
+        return archive.list("backups").stream().anyMatch(name -> archive.exists("backups/" + name + "/manifest"));
     }
 
     private static void withdrawUnconfirmed(TestCluster site, String reference) {

@@ -43,12 +43,13 @@ public enum Vital {
     SICK("cause", "Whether the process is passed over, for this cause, while others can serve."),
     PAIR_PAUSED_UNTIL_SECONDS("pair", "For a pair that its breaker has paused: when that ends, since the Unix epoch."),
     BACKUP_AGE_SECONDS(
-            "", "Time since the latest backup in this process's archive began, or since it first wanted one."),
+            "", "Time since the latest backup in this process's archive began. With none, since the Unix epoch."),
     BACKUP_INTERVAL_SECONDS("", "The time that should pass between backups."),
     STANDBY_LAG_SECONDS("", "The age of the oldest commit that the standby site has not confirmed."),
     STANDBY_ATTACHED("", "Whether transfers, freezes and revocations wait for the standby site."),
     STANDBY_READY("", "Whether the standby site could be promoted, and trade."),
-    WITNESS_REACHED("", "Whether this funds member can read the two sites' witness.");
+    WITNESS_REACHED("", "Whether this funds member can read the two sites' witness."),
+    SITE_LIVE("", "Whether this funds member's site runs the venue, and is neither a standby nor superseded.");
 
     private final String label;
     private final String help;

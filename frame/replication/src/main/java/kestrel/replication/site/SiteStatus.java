@@ -48,7 +48,10 @@ public record SiteStatus(
     }
 
     public void report(Vitals out) {
-        if (!sites.hasStandby()) {
+        boolean isSuperseded = !isOfStandby() && sites.stage() == Sites.Stage.HANDED_OVER;
+        out.add(Vital.SITE_LIVE, !isOfStandby() && !isSuperseded);
+        // A superseded site no longer reads the witness or hears its standby, and needs neither.
+        if (!sites.hasStandby() || isSuperseded) {
             return;
         }
         out.add(Vital.WITNESS_REACHED, witnessTrouble.isEmpty());

@@ -28,8 +28,8 @@ final class LogonRules {
             return "history_ended: " + History.ended(store.history(), history) + "; " + RESET;
         }
         if (logon.seq() > 1 && store.isNew() && history != History.FIRST) {
-            return "history_ended: the venue was restored, and its history " + history
-                    + " does not have this session; resend nothing, reconcile, and " + RESET;
+            return "history_ended: " + History.BEGUN_BY + " has begun history " + history
+                    + ", which does not have this session; resend nothing, reconcile, and " + RESET;
         }
         if (logon.seq() > 1 && store.isNew() && store.tape.mayBeForgotten()) {
             return "session_expired: the venue does not have this session, and has dropped unused ones of this key; "

@@ -3,7 +3,7 @@ package kestrel.protocol;
 import java.util.random.RandomGenerator;
 
 /**
- * A history that a restore began. Sessions, cursors and trade numbers belong to one history, since a restore may undo
+ * A history that a restore or a forced promotion began. Sessions, cursors and trade numbers belong to one history, since either may undo
  * what they stood for.
  *
  * @param afterMicros whatever the venue dates later than this is part of this history, or of one after it
@@ -14,6 +14,9 @@ public record History(long number, long afterMicros) {
 
     /** In place of a number, from a client that has not seen the venue yet. */
     public static final long UNKNOWN = -1;
+
+    /** A history does not record which of the two it was, and its clients do the same after either. */
+    public static final String BEGUN_BY = "a forced promotion of the standby site, or a restore,";
 
     private static final long DRAWS = 100_000;
 
@@ -32,7 +35,7 @@ public record History(long number, long afterMicros) {
 
     /** What to tell whoever comes with something from another history. */
     public static String ended(long theirs, long current) {
-        return "history " + theirs + " is over: the venue was restored, and is now in history " + current
+        return "history " + theirs + " is over: " + BEGUN_BY + " has begun history " + current
                 + "; resend nothing, reconcile, and start afresh";
     }
 

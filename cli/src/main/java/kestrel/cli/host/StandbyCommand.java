@@ -157,7 +157,7 @@ public final class StandbyCommand {
                 Venue venue = standby.promote(force);
                 Listing listing = venue.listing();
                 System.out.println(
-                        listing.historyAt(venue.sites().sinceMicros()) == listing.history()
+                        !Standby.wasForced(venue)
                                 ? "this site now runs the venue; nothing was lost"
                                 : "this site now runs the venue, in the new history " + listing.history()
                                         + ". kestrel standby losses lists what it lacks"

@@ -148,9 +148,20 @@ public final class Standby {
             }
         }
         Site.await("this site to take over", timeout, () -> Site.unless(view().hasLeader(), "funds has no leader yet"));
-        remark("promote the standby site");
-        return venue(
-                promoted -> promoted.sites().live() >= cluster.folder().file().site());
+        Venue promoted =
+                venue(told -> told.sites().live() >= cluster.folder().file().site());
+        remark(
+                wasForced(promoted)
+                        ? "promote the standby site by force, as history "
+                                + promoted.listing().history()
+                        : "promote the standby site in a planned switch");
+        return promoted;
+    }
+
+    /** For a venue that has just been promoted. Only a forced promotion begins a history. */
+    public static boolean wasForced(Venue promoted) {
+        return promoted.listing().historyAt(promoted.sites().sinceMicros())
+                != promoted.listing().history();
     }
 
     /** Returns false if the live site is silent. */

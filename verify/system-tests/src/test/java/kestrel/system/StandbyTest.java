@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.pipeline.spec.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +119,7 @@ class StandbyTest {
                 assertThat(second.run("withdraw", "--batch=more", "--file=" + money())
                                 .err())
                         .contains("venue_halted");
+                assertThat(second.succeed("operations")).contains("promote the standby site by force, as history");
                 second.succeed("venue open");
                 second.succeed("withdraw", "--batch=out", "--file=" + money());
                 assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);

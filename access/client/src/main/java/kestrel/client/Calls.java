@@ -144,6 +144,14 @@ final class Calls {
                 .thenApply(replyType::cast);
     }
 
+    /** As {@link #make}, for a call whose answer counts what all its copies have done. Ids go on rising from its random one. */
+    <R extends Reply> CompletableFuture<R> makeUnique(int partition, LongFunction<Call> call, Class<R> replyType) {
+        if (lastId < Call.FIRST_UNIQUE_ID) {
+            lastId = platform.random().nextLong(Call.FIRST_UNIQUE_ID, Long.MAX_VALUE / 2);
+        }
+        return make(partition, call, replyType);
+    }
+
     long nextId() {
         return lastId + 1;
     }

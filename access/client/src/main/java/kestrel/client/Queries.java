@@ -163,7 +163,7 @@ final class Queries {
         int asked = partitions();
         for (int partition = 0; partition < asked; partition++) {
             all = all.thenCombine(
-                    calls.make(partition, id -> new Call.CancelKeyOrders(id, keyId), Reply.Cancelled.class),
+                    calls.makeUnique(partition, id -> new Call.CancelKeyOrders(id, keyId), Reply.Cancelled.class),
                     (sum, part) -> sum + part.orders());
         }
         // A partition that was added meanwhile has taken some of the orders with it.

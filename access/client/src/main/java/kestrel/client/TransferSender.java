@@ -64,7 +64,8 @@ final class TransferSender {
         // Rows may have gone to a partition that no longer had their accounts, so the batch is sent again.
         return result.thenCompose(all -> listings.get().partitions() == listing.partitions()
                 ? CompletableFuture.completedFuture(all)
-                : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).send()));
+                : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).send())
+                        .thenApply(again -> new TransferBatch.Result(all.repeated(), again.failures())));
     }
 
     private void sendChunk() {
@@ -82,7 +83,7 @@ final class TransferSender {
         inFlight++;
         int counted = rows.stream().anyMatch(this::isOwn) ? 1 : 0;
         chunksWithRows += counted;
-        var _ = calls.make(
+        var _ = calls.makeUnique(
                         partition,
                         id -> inSession(new Call.Transfers(id, batch.id, batch.contentHash, firstRow, rows)),
                         Reply.Transferred.class)

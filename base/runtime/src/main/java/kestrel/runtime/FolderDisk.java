@@ -48,7 +48,12 @@ public final class FolderDisk implements Disk {
     }
 
     private FolderDisk(
-            Path root, Path mountPoint, Set<OpenOption> openOptions, boolean syncs, boolean zeroesUnreadable, boolean isWitness) {
+            Path root,
+            Path mountPoint,
+            Set<OpenOption> openOptions,
+            boolean syncs,
+            boolean zeroesUnreadable,
+            boolean isWitness) {
         this.isWitness = isWitness;
         this.mountPoint = mountPoint;
         this.zeroesUnreadable = zeroesUnreadable;

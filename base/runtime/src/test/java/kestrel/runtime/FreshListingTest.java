@@ -1,7 +1,5 @@
 package kestrel.runtime;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FreshListingTest {
@@ -59,9 +59,11 @@ class FreshListingTest {
 
     @Test
     void onlyKnownFileSystemsMayHoldAWitness() {
-        assertThat(WitnessFileSystems.firstUnknown(List.of("autofs", "ext4", "nfs4"))).isEmpty();
+        assertThat(WitnessFileSystems.firstUnknown(List.of("autofs", "ext4", "nfs4")))
+                .isEmpty();
         for (String type : List.of("fuse.rclone", "fuse.sshfs", "fuse", "cifs", "9p")) {
-            assertThat(WitnessFileSystems.firstUnknown(List.of("ext4", "ext4", type))).contains(type);
+            assertThat(WitnessFileSystems.firstUnknown(List.of("ext4", "ext4", type)))
+                    .contains(type);
         }
     }
 

@@ -138,6 +138,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** Funds counts what each call has done, over all its copies. */
+    public boolean countForCalls() {
+        return reach(Rulebook.V0_7);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

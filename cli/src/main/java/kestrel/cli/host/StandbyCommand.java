@@ -1,6 +1,5 @@
 package kestrel.cli.host;
 
-import kestrel.cluster.ArchivePlace;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import kestrel.cli.options.DirOption;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cli.output.LossRows;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
@@ -98,11 +98,13 @@ public final class StandbyCommand {
                 ClusterFolder made = standby.init(out, witness, plan);
                 System.out.println("the standby is in " + made.path()
                         + "; start it with kestrel up. Give clients its gateways too: " + made.gateways());
-                System.out.println(new ArchivePlace(made)
-                        .bucket()
-                        .map(bucket -> "it archives to the bucket " + bucket)
-                        .orElse("it archives to " + made.archiveDir()
-                                + "; put that on storage which outlasts the site, or give it a bucket with kestrel archive"));
+                System.out.println(
+                        new ArchivePlace(made)
+                                .bucket()
+                                .map(bucket -> "it archives to the bucket " + bucket)
+                                .orElse(
+                                        "it archives to " + made.archiveDir()
+                                                + "; put that on storage which outlasts the site, or give it a bucket with kestrel archive"));
             });
         }
 

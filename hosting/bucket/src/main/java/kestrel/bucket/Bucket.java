@@ -1,9 +1,5 @@
 package kestrel.bucket;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.security.cert.CertificateException;
-import java.net.UnknownHostException;
-import java.io.InterruptedIOException;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
@@ -17,14 +13,17 @@ import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URL;
+import java.net.UnknownHostException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -39,6 +38,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
@@ -102,15 +102,14 @@ final class Bucket {
     }
 
     private OptionalLong find(String path) throws IOException {
-            try (ResponseInputStream answer =
-                    object(path).method(HttpMethod.HEAD).responseInputStream()) {
-                if (answer.statusCode() == HTTP_NOT_FOUND) {
-                    return OptionalLong.empty();
-                }
-                expect(HTTP_OK, answer);
-                return OptionalLong.of(
-                        Long.parseLong(answer.header("Content-Length").orElse("no length")));
+        try (ResponseInputStream answer = object(path).method(HttpMethod.HEAD).responseInputStream()) {
+            if (answer.statusCode() == HTTP_NOT_FOUND) {
+                return OptionalLong.empty();
             }
+            expect(HTTP_OK, answer);
+            return OptionalLong.of(
+                    Long.parseLong(answer.header("Content-Length").orElse("no length")));
+        }
     }
 
     /** The range must lie within the object. */
@@ -204,11 +203,14 @@ final class Bucket {
             URL url = URI.create(request.presignedUrl(15, TimeUnit.MINUTES).replace(";", "%3B"))
                     .toURL();
             HttpURLConnection connection = connect(url, "PUT", headers);
-            return within(timeout.plusSeconds(file.size() / LEAST_BYTES_PER_SECOND), () -> upload(connection, file, wasCutOff));
+            return within(
+                    timeout.plusSeconds(file.size() / LEAST_BYTES_PER_SECOND),
+                    () -> upload(connection, file, wasCutOff));
         });
     }
 
-    private static boolean upload(HttpURLConnection connection, DiskFile file, AtomicBoolean wasCutOff) throws IOException {
+    private static boolean upload(HttpURLConnection connection, DiskFile file, AtomicBoolean wasCutOff)
+            throws IOException {
         wasCutOff.set(true);
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(file.size());

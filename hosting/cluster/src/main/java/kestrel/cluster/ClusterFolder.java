@@ -1,7 +1,5 @@
 package kestrel.cluster;
 
-import kestrel.protocol.Key;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -31,6 +30,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.replication.site.SiteSpec;

@@ -1,8 +1,5 @@
 package kestrel.cluster;
 
-import kestrel.bucket.BucketSpec;
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,10 +7,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.bucket.BucketSpec;
 import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ConfigurationException;

@@ -102,7 +102,8 @@ final class WitnessProbe {
         }
         // A winner whose request was repeated meets its own file, and so seems to have lost.
         int writer = winners.isEmpty() ? stored[0] : winners.getFirst();
-        if (!Arrays.equals(stored, contentsOf(writer)) || !disk.listAfresh(folder).contains(name)) {
+        if (!Arrays.equals(stored, contentsOf(writer))
+                || !disk.listAfresh(folder).contains(name)) {
             throw new CommandException("the witness's storage does not show the file that a writer has just made");
         }
     }

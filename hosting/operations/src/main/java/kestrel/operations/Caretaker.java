@@ -123,7 +123,9 @@ public final class Caretaker {
 
     /** A standby holds all of the venue's money from its start, and may be promoted at once. */
     private void backUpNewStandby() {
-        if (looksAfterBackups() && backedUp.equals(Instant.EPOCH) && folder.file().site() > 0) {
+        if (looksAfterBackups()
+                && backedUp.equals(Instant.EPOCH)
+                && folder.file().site() > 0) {
             backUp();
         }
     }
@@ -171,7 +173,8 @@ public final class Caretaker {
         Instant begun = Instant.now();
         try (Cluster cluster = new Cluster(ClusterFolder.open(folder.path()));
                 Site site = new Site(cluster, STEP_TIMEOUT)) {
-            notes.accept("has taken a backup, up to " + ArchivedBackups.take(site).time());
+            notes.accept(
+                    "has taken a backup, up to " + ArchivedBackups.take(site).time());
             backedUp = begun;
         }
     }

@@ -162,7 +162,9 @@ enum Change {
     /** The key whose deposit or order may open one of the last balances, the account, the asset. */
     BALANCE_CHARGED(3),
     /** Tape, the length up to which room is kept for it. */
-    TAPE_CLAIMED(2);
+    TAPE_CLAIMED(2),
+    /** A key's tag, the id of its call, and how many more rows or orders that has dealt with. */
+    CALL_COUNTED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
+import kestrel.funds.tables.CallCounts;
 import kestrel.funds.tables.CancelTimers;
 import kestrel.funds.tables.Clearings;
 import kestrel.funds.tables.Decisions;
@@ -68,6 +69,7 @@ import org.jspecify.annotations.Nullable;
 public final class FundsState {
     public final int partition;
     public final Rules rules;
+    public final CallCounts callCounts;
     public final Balances balances;
     public final Orders orders;
     public final Stakes stakes;
@@ -150,6 +152,7 @@ public final class FundsState {
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
+        callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
         actsFor = partition;
     }
 

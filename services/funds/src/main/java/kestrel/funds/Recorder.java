@@ -23,6 +23,7 @@ import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Transfer;
 import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch.Digest;
@@ -520,6 +521,14 @@ public final class Recorder {
         extendRun();
         slice(state.listing().transferLane()).transfer(transfer);
         state.transfer(batch, transfer.account, transfer.asset, transfer.units);
+    }
+
+    /** Does nothing for a call whose id another may have too. */
+    public void countForCall(long keyTag, long callId, long count) {
+        if (count > 0 && callId >= Call.FIRST_UNIQUE_ID && state.rules.countForCalls()) {
+            Change.CALL_COUNTED.start(body).varint(keyTag).varint(callId).varint(count);
+            state.callCounts.add(keyTag, callId, count);
+        }
     }
 
     public void failTransfer(int batch, Reason reason) {

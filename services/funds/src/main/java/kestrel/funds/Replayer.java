@@ -263,6 +263,7 @@ final class Replayer {
             case TAPE_OPENED -> state.tapes.open(number(), number(), number());
             case TAPE_SEALED -> state.tapes.seal(count(), number());
             case TAPE_CLAIMED -> state.tapes.setClaim(count(), number());
+            case CALL_COUNTED -> state.callCounts.add(number(), number(), number());
             case TAPE_USED -> state.tapes.noteUse(count(), number(), number() != 0);
             case TAPE_EVICTED -> state.tapes.evict(count());
             case TAPE_REMOVED -> state.tapes.remove(count());

@@ -23,6 +23,22 @@ class KeyOrdersTest extends Story {
     }
 
     @Test
+    void aCallThatIsSentAgainAfterAFailoverCountsWhatItsFirstCopyCancelled() {
+        long id = Call.FIRST_UNIQUE_ID + 5;
+        desk.send(buy(1, BTC_USD, 1, 1));
+        desk.send(buy(2, BTC_USD, 1, 1));
+        venue.run();
+        client.ask(new Call.CancelKeyOrders(id, "desk"));
+        failOver();
+        FakeClient.attached(venue, 0, CLIENT_TRAFFIC, 6).send(buy(3, BTC_USD, 1, 1));
+        venue.run();
+        assertThat(openIds()).containsExactly(3L);
+
+        assertThat(client.ask(new Call.CancelKeyOrders(id, "desk"))).isEqualTo(new Reply.Cancelled(id, 3));
+        assertThat(client.ask(new Call.CancelKeyOrders(id + 1, "desk"))).isEqualTo(new Reply.Cancelled(id + 1, 0));
+    }
+
+    @Test
     void onlyTheKeysOrdersGoWhateverTheirAccountPairAndLeader() {
         answers(buy(1, BTC_USD, 1, 1));
         desk.send(buy(2, BTC_USD, 1, 1));

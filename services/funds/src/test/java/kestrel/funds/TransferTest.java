@@ -45,6 +45,20 @@ class TransferTest extends Story {
         assertThat(venue.balance(ANN, USD).available()).isEqualTo(1010);
     }
 
+    @Test
+    void onlyRowsThatAnotherCallDecidedCountAsRepeated() {
+        long id = Call.FIRST_UNIQUE_ID;
+        List<Row> rows = List.of(new Row(ANN, USD, 5), new Row(ANN, USD, 6), new Row(ANN, USD, 7));
+        client.ask(new Call.Transfers(id, "b", "h", 0, rows.subList(0, 1)));
+        Call whole = new Call.Transfers(id + 1, "b", "h", 0, rows);
+        client.ask(whole);
+        group.failOver();
+
+        assertThat(client.ask(whole)).isEqualTo(new Reply.Transferred(id + 1, 3, 1, List.of()));
+        assertThat(client.ask(new Call.Transfers(id + 2, "b", "h", 0, rows)))
+                .isEqualTo(new Reply.Transferred(id + 2, 3, 3, List.of()));
+    }
+
     /** That is how a trade is reversed whose fees have been taken out. */
     @Test
     void theFeeAccountTakesADepositAndGivesItBack() {

@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.pipeline.spec.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import kestrel.cluster.JavaCommand;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.Role;
 import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.protocol.client.Accounts;

@@ -30,6 +30,9 @@ public sealed interface Call
                 Call.ReadVenue,
                 AccountCall,
                 TapeCall {
+    /** A client that gives a call an id from here up has drawn it at random, so any call of its key with that id is a copy. */
+    long FIRST_UNIQUE_ID = 1L << 40;
+
     void write(Encoder out);
 
     /** Reads a whole message. */

@@ -174,7 +174,7 @@ public sealed interface Reply
      * Every row of the chunk is decided for good.
      *
      * @param nextRow the batch's first undecided row, where a rerun could go on
-     * @param repeated how many of the chunk's rows had been decided before
+     * @param repeated how many of the chunk's rows another call had decided before
      * @param failures the chunk's rows that moved nothing, the same on every rerun
      */
     record Transferred(long callId, long nextRow, int repeated, List<Failure> failures) implements Reply {

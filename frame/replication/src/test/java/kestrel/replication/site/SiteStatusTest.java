@@ -16,13 +16,15 @@ class SiteStatusTest {
         assertThat(vitals(Sites.FIRST, Part.VOTES).sum(Vital.SITE_LIVE)).isOne();
         assertThat(vitals(PAIR, Part.LEADS).sum(Vital.SITE_LIVE)).isOne();
         assertThat(vitals(PAIR, Part.FOLLOWS).sum(Vital.SITE_LIVE)).isZero();
-        assertThat(vitals(PAIR.at(Sites.Stage.HANDED_OVER), Part.VOTES).sum(Vital.SITE_LIVE)).isZero();
+        assertThat(vitals(PAIR.at(Sites.Stage.HANDED_OVER), Part.VOTES).sum(Vital.SITE_LIVE))
+                .isZero();
     }
 
     @Test
     void aSupersededSiteSaysNothingOfTheWitness() {
         assertThat(vitals(PAIR, Part.VOTES).all(Vital.WITNESS_REACHED)).hasSize(1);
-        assertThat(vitals(PAIR.at(Sites.Stage.HANDED_OVER), Part.VOTES).all(Vital.WITNESS_REACHED)).isEmpty();
+        assertThat(vitals(PAIR.at(Sites.Stage.HANDED_OVER), Part.VOTES).all(Vital.WITNESS_REACHED))
+                .isEmpty();
     }
 
     private static Vitals vitals(Sites sites, Part part) {

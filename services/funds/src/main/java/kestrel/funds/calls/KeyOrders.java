@@ -71,6 +71,7 @@ public final class KeyOrders {
         dropWaiting.accept(keyTag);
         waiters.add(new Sweep() {
             private final int number = state.keyNumbers.of(keyTag);
+            private long uncounted;
             private long count;
 
             @Override
@@ -81,8 +82,11 @@ public final class KeyOrders {
                     return true;
                 }
                 boolean done = number == NONE || super.advance();
+                recorder.countForCall(caller.keyTag(), call.callId(), uncounted);
+                uncounted = 0;
                 if (done) {
-                    outbox.replyLasting(caller, new Reply.Cancelled(call.callId(), count));
+                    long ofAllCopies = Math.max(count, state.callCounts.of(caller.keyTag(), call.callId()));
+                    outbox.replyLasting(caller, new Reply.Cancelled(call.callId(), ofAllCopies));
                 }
                 return done;
             }
@@ -92,6 +96,7 @@ public final class KeyOrders {
                 if (state.orders.keyNumber(order) == number && removals.removeOne(order, Removal.OPERATOR)) {
                     waiters.spend(1);
                     count++;
+                    uncounted++;
                 }
             }
         });

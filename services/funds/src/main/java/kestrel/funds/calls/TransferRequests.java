@@ -173,6 +173,10 @@ public final class TransferRequests {
         private final long roomMark = room.mark();
         private int batch = NONE;
         private int repeated;
+
+        /** Those of the repeated rows that earlier copies of this very call decided. */
+        private int repeatedOwn;
+
         private long deadline;
         /** How many transfers the ledger has once it has this chunk's last one that renewed the deadline. */
         private long awaitedTransfers;
@@ -204,6 +208,7 @@ public final class TransferRequests {
             long firstRow = state.batches.nextRow(batch);
             Reply reply = decideRows();
             digests.record(batch, caller.keyTag(), call, firstRow);
+            recorder.countForCall(caller.keyTag(), call.callId(), state.batches.nextRow(batch) - firstRow);
             return reply;
         }
 
@@ -282,6 +287,7 @@ public final class TransferRequests {
                 return Reason.RESULTS_PENDING;
             }
             repeated = (int) Math.min(rowsDone(), call.rows().size());
+            repeatedOwn = (int) Math.min(repeated, state.callCounts.of(caller.keyTag(), call.callId()));
             waiters.spend(repeated);
             if (!digests.repeats(batch, caller.keyTag(), call)) {
                 return Reason.BATCH_MISMATCH;
@@ -344,7 +350,7 @@ public final class TransferRequests {
                     failures.add(new Reply.Transferred.Failure(row, reason));
                 }
             }
-            return new Reply.Transferred(call.callId(), state.batches.nextRow(batch), repeated, failures);
+            return new Reply.Transferred(call.callId(), state.batches.nextRow(batch), repeated - repeatedOwn, failures);
         }
     }
 }

@@ -9,6 +9,7 @@ import kestrel.cli.options.DirOption;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cli.output.LossRows;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
@@ -96,6 +97,13 @@ public final class StandbyCommand {
                 ClusterFolder made = standby.init(out, witness, plan);
                 System.out.println("the standby is in " + made.path()
                         + "; start it with kestrel up. Give clients its gateways too: " + made.gateways());
+                System.out.println(
+                        new ArchivePlace(made)
+                                .bucket()
+                                .map(bucket -> "it archives to the bucket " + bucket)
+                                .orElse(
+                                        "it archives to " + made.archiveDir()
+                                                + "; put that on storage which outlasts the site, or give it a bucket with kestrel archive"));
             });
         }
 
@@ -150,7 +158,7 @@ public final class StandbyCommand {
                 Venue venue = standby.promote(force);
                 Listing listing = venue.listing();
                 System.out.println(
-                        listing.historyAt(venue.sites().sinceMicros()) == listing.history()
+                        !Standby.wasForced(venue)
                                 ? "this site now runs the venue; nothing was lost"
                                 : "this site now runs the venue, in the new history " + listing.history()
                                         + ". kestrel standby losses lists what it lacks"

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import kestrel.platform.Address;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.platform.Tls;
+import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.replication.site.SiteSpec;
@@ -97,6 +99,16 @@ public final class ClusterFolder {
 
     public ClusterFile file() {
         return file;
+    }
+
+    /** Tells this site from its standbys, and from venues that are restored from it. The cluster's id cannot, since they keep it. */
+    public String siteTag() {
+        return Key.hash(SecretFile.of(this).read().origin()).substring(0, 8);
+    }
+
+    /** The folder that its archive gets in a bucket, unless the operator names another. */
+    public String defaultPrefix() {
+        return HexFormat.of().toHexDigits(file.id()) + "-" + siteTag();
     }
 
     /** What a tool on this machine needs in order to join the cluster. */

@@ -53,7 +53,8 @@ public final class Losses {
         MAKER_FEE,
         TAKER_FEE,
         TARGET_CLIENT_ORDER_ID,
-        REBATE
+        REBATE,
+        KEY
     }
 
     public static final String HEADER =
@@ -227,6 +228,7 @@ public final class Losses {
         row.put(Column.AMOUNT, listed ? amount(transfer.asset, transfer.units) : BigDecimal.valueOf(transfer.units));
         row.put(Column.DETAIL, transfer.units < 0 ? "withdrawal" : "deposit");
         row.put(Column.REFERENCE, transfer.reference);
+        row.put(Column.KEY, transfer.keyId);
         add("transfer", stamp, row);
     }
 

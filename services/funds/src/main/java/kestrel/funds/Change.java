@@ -166,7 +166,9 @@ enum Change {
     /** Order, the stop price at which it waits or zero. */
     STOP_PRICE_SET(2),
     /** Shard, account, asset, units (signed): what a maker gets as a rebate, or the fee account pays. */
-    REBATED(4);
+    REBATED(4),
+    /** A key's tag, the id of its call, and how many more rows or orders that has dealt with. */
+    CALL_COUNTED(3);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

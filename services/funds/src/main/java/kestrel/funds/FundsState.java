@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import kestrel.funds.tables.Balances;
+import kestrel.funds.tables.CallCounts;
 import kestrel.funds.tables.CancelTimers;
 import kestrel.funds.tables.Clearings;
 import kestrel.funds.tables.Decisions;
@@ -73,6 +74,7 @@ import org.jspecify.annotations.Nullable;
 public final class FundsState {
     public final int partition;
     public final Rules rules;
+    public final CallCounts callCounts;
     public final Balances balances;
     public final Orders orders;
     public final Stakes stakes;
@@ -159,6 +161,7 @@ public final class FundsState {
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
         stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
+        callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
         actsFor = partition;
     }
 
@@ -484,7 +487,12 @@ public final class FundsState {
         int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
         long filled = orders.filledLots(order);
         receipts.finishOrder(
-                receipt, outcome, price, total, filled, filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
+                receipt,
+                outcome,
+                price,
+                total,
+                filled,
+                filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */

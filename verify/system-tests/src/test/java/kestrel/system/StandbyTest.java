@@ -61,6 +61,7 @@ class StandbyTest {
                 assertThat(first.run("standby promote").err()).contains("is not a standby's folder");
                 assertThat(init(first, files.resolve("third")).err()).contains("the venue has a standby");
                 assertThat(second.run("balances").err()).contains("only follows");
+                TestCluster.await(() -> hasBackup(second));
                 second.succeed("restart funds-0 settlement-0");
                 second.succeed("audit");
                 second.succeed("backup");
@@ -118,6 +119,7 @@ class StandbyTest {
                 assertThat(second.run("withdraw", "--batch=more", "--file=" + money())
                                 .err())
                         .contains("venue_halted");
+                assertThat(second.succeed("operations")).contains("promote the standby site by force, as history");
                 second.succeed("venue open");
                 second.succeed("withdraw", "--batch=out", "--file=" + money());
                 assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);
@@ -214,6 +216,11 @@ class StandbyTest {
         } finally {
             process.destroyForcibly().onExit().join();
         }
+    }
+
+    private static boolean hasBackup(TestCluster site) {
+        Disk archive = FolderDisk.readOnly(site.folder.archiveDir());
+        return archive.list("backups").stream().anyMatch(name -> archive.exists("backups/" + name + "/manifest"));
     }
 
     private static void withdrawUnconfirmed(TestCluster site, String reference) {

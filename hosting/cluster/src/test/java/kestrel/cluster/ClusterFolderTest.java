@@ -25,7 +25,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterFolderTest {
-    private static final Listing LISTING = new Listing(
+    static final Listing LISTING = new Listing(
             2,
             4,
             List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),
@@ -93,8 +93,8 @@ class ClusterFolderTest {
         create(path);
         Path file = path.resolve("cluster.toml");
         String good = Files.readString(file);
-        Files.writeString(file, good.replace("version = 4", "version = 5"));
-        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 5");
+        Files.writeString(file, good.replace("version = 5", "version = 6"));
+        assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageContaining("version 6");
         Files.writeString(file, good.replace("spin =", "spinn ="));
         assertThatThrownBy(() -> ClusterFolder.open(path)).hasMessageEndingWith("unknown key spinn");
     }
@@ -123,7 +123,7 @@ class ClusterFolderTest {
         create(path);
         Path file = path.resolve("cluster.toml");
         String released =
-                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = 4", "version=1 # ours");
+                "# Zürich, version = 1\r\n" + Files.readString(file).replace("version = 5", "version=1 # ours");
         Files.writeString(file, released);
 
         ClusterFolder folder = ClusterFolder.open(path);

@@ -1,5 +1,6 @@
 package kestrel.system;
 
+import kestrel.cli.input.OrderFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -109,6 +110,12 @@ class ReleasedFoldersTest {
             if (hasMakersRecords()) {
                 endAuctions(cluster);
             }
+            // What the release stored also goes on under the latest rules.
+            succeed("upgrade finalize", cluster);
+            before = succeed("trades", cluster).lines().count();
+            Files.writeString(order, OrderFile.COLUMNS + "\n0,2,new,999997,BTC-USD,sell,limit,ioc,1,0.01,\n");
+            succeed("send --file=" + order, cluster);
+            assertThat(succeed("trades", cluster).lines().count()).isEqualTo(before + 1);
             succeed("audit", cluster);
         } finally {
             succeed("down", cluster);

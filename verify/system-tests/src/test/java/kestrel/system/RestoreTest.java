@@ -49,7 +49,7 @@ class RestoreTest {
     Path files = Path.of("");
 
     @Test
-    void itGoesOnAcrossEachPartitionThatWasAddedSinceTheBackup() {
+    void itGoesOnAcrossEachPartitionThatWasAddedSinceTheBackup() throws IOException {
         String beforeSplits;
         String trades;
         try (TestCluster old = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=300")) {

@@ -259,9 +259,6 @@ public final class FundsReplica extends Replica {
         if (newcomer != null) {
             newcomer.close();
         }
-        if (standby != null) {
-            standby.onClosing();
-        }
         super.onClosing();
     }
 

@@ -128,7 +128,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
         pairNotes = new PairNotes(host, fence.archiveDisk());
-        sitePlanner = new SitePlanner(group, lease, pairNotes);
+        triage = new Triage(group, leaders, consensus, condition);
+        sitePlanner = new SitePlanner(group, lease, pairNotes, triage::lacksGroup);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
@@ -146,7 +147,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             }
         });
         replacement = new MemberReplacement(group, leaders, census);
-        triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
         deathWatch = new DeathWatch(group, member -> {
             announcer.tellOfEnding(member);
@@ -464,6 +464,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public void onClosing() {
+        if (standby != null) {
+            standby.onClosing();
+        }
         consensus.close("its log is being replaced");
         log = null;
         dropState();

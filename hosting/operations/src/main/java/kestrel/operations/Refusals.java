@@ -1,5 +1,6 @@
 package kestrel.operations;
 
+import kestrel.replication.site.SiteStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -14,10 +15,16 @@ final class Refusals {
     private boolean taken;
     private boolean refused;
     private long refusedAt;
+    private boolean cannotDrain;
 
     Refusals(boolean ofPromotion, Duration patience) {
         this.ofPromotion = ofPromotion;
         this.patience = patience;
+    }
+
+    /** Whether the live site said so in the last round, and no member may have begun a hand-over in it. */
+    boolean cannotDrain() {
+        return cannotDrain;
     }
 
     /** Takes one round of answers, in which an empty text is no refusal. Returns what the command should fail with. */
@@ -25,6 +32,7 @@ final class Refusals {
         Optional<String> why =
                 answers.stream().filter(answer -> !answer.isEmpty()).findFirst();
         taken |= answers.contains("");
+        cannotDrain = answers.contains(SiteStatus.UNDRAINED) && !answers.contains("");
         refusedAt = refused ? refusedAt : nowNanos;
         refused = why.isPresent();
         if (!ofPromotion) {

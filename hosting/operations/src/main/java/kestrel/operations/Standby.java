@@ -141,12 +141,12 @@ public final class Standby {
         if (follows(first)) {
             var _ = settle();
             requireKey();
-            boolean reached = handOver(force);
-            if (!reached && !force) {
-                throw new CommandException("the live site cannot be reached. If it is lost, add --force,"
-                        + " which may lose its last orders and trades");
+            Optional<String> failure = handOver(force);
+            if (failure.isPresent() && !force) {
+                throw new CommandException(
+                        failure.get() + ". If it is lost, add --force, which may lose its last orders and trades");
             }
-            if (!reached) {
+            if (failure.isPresent()) {
                 require(view().obstacle());
                 require(gatewayObstacle());
                 insist(Kind.SEIZE, first.sites(), "the witness", view -> !follows(view));
@@ -162,19 +162,23 @@ public final class Standby {
                 promoted -> promoted.sites().live() >= cluster.folder().file().site());
     }
 
-    /** Returns false if the live site is silent. */
-    private boolean handOver(boolean force) {
+    /** Returns why the live site cannot hand over, if only force can take the venue from it. */
+    private Optional<String> handOver(boolean force) {
+        Refusals refusals = new Refusals(true, CATCHING_UP);
         SitesView last = insist(
-                Kind.HAND_OVER,
-                view().sites(),
+                new SiteRequest(Kind.HAND_OVER, view().sites()),
+                refusals,
                 "the live site to hand over",
                 view -> !follows(view)
+                        || refusals.cannotDrain()
                         || (!view.best().hearsOtherSite() && view.best().lagNanos() > SILENCE.toNanos()),
                 view -> {
                     String why = force ? view.obstacle() : view.whyNotReady();
                     return why.isEmpty() ? gatewayObstacle() : why;
                 });
-        return !follows(last);
+        return follows(last)
+                ? Optional.of(refusals.cannotDrain() ? SiteStatus.UNDRAINED : "the live site cannot be reached")
+                : Optional.empty();
     }
 
     private boolean isEveryGroupLed() {
@@ -237,20 +241,24 @@ public final class Standby {
     }
 
     private SitesView insist(Kind kind, Sites pair, String goal, Predicate<SitesView> isDone) {
-        return insist(kind, pair, goal, isDone, _ -> "");
+        return insist(
+                new SiteRequest(kind, pair), new Refusals(kind == Kind.SEIZE, CATCHING_UP), goal, isDone, _ -> "");
     }
 
     /** Asks until it has been done, since the member that was asked may lose the lead first. It asks nothing while there is an obstacle. */
     private SitesView insist(
-            Kind kind, Sites pair, String goal, Predicate<SitesView> isDone, Function<SitesView, String> obstacle) {
-        Refusals refusals = new Refusals(kind == Kind.HAND_OVER || kind == Kind.SEIZE, CATCHING_UP);
+            SiteRequest request,
+            Refusals refusals,
+            String goal,
+            Predicate<SitesView> isDone,
+            Function<SitesView, String> obstacle) {
         Site.await(goal, timeout, () -> {
             SitesView now = view();
             if (isDone.test(now)) {
                 return Optional.empty();
             }
             String why = obstacle.apply(now);
-            List<String> answers = why.isEmpty() ? cluster.changeSites(new SiteRequest(kind, pair)) : List.of(why);
+            List<String> answers = why.isEmpty() ? cluster.changeSites(request) : List.of(why);
             refusals.judge(answers, System.nanoTime())
                     .filter(_ -> !isDone.test(view()))
                     .ifPresent(failure -> {

@@ -2,6 +2,7 @@ package kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.replication.site.SiteStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,15 @@ class RefusalsTest {
         assertThat(promotion.judge(List.of("loading"), 5)).isEmpty();
 
         assertThat(promotion.judge(List.of("loading"), 11).orElseThrow()).contains("loading", "still may be");
+    }
+
+    @Test
+    void aSiteIsTakenAsUndrainedOnlyWhileNoMemberMayBeHandingOver() {
+        var _ = promotion.judge(List.of(SiteStatus.UNDRAINED, ""), 0);
+        assertThat(promotion.cannotDrain()).isFalse();
+
+        var _ = promotion.judge(List.of(SiteStatus.UNDRAINED, "loading"), 1);
+        assertThat(promotion.cannotDrain()).isTrue();
     }
 
     @Test

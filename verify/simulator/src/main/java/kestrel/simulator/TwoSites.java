@@ -71,7 +71,7 @@ public final class TwoSites {
     private long promotedAt = Long.MAX_VALUE;
     private boolean refused;
 
-    private TwoSites(long seed, boolean withTrader, Run.@Nullable Trace trace) {
+    private TwoSites(long seed, boolean withTrader, int leastPartitions, Run.@Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -80,6 +80,7 @@ public final class TwoSites {
         }
         Scenario scenario = Stream.generate(() -> Scenario.draw(random, 0))
                 .filter(drawn -> !withTrader || drawn.pairs() > 1)
+                .filter(drawn -> drawn.partitions() >= leastPartitions)
                 .findFirst()
                 .orElseThrow();
         Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, random);
@@ -116,7 +117,7 @@ public final class TwoSites {
     }
 
     static Result forSeed(long seed, boolean withTrader, Run.@Nullable Trace trace) {
-        TwoSites sites = new TwoSites(seed, withTrader, trace);
+        TwoSites sites = new TwoSites(seed, withTrader, 1, trace);
         Story story = Dice.pick(
                 sites.random,
                 List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
@@ -132,7 +133,11 @@ public final class TwoSites {
 
     /** The story begins once the standby is attached and ready. */
     static Result forStory(long seed, Consumer<TwoSites> story) {
-        return new TwoSites(seed, false, null).play(story);
+        return forStory(seed, 1, story);
+    }
+
+    static Result forStory(long seed, int leastPartitions, Consumer<TwoSites> story) {
+        return new TwoSites(seed, false, leastPartitions, null).play(story);
     }
 
     private Result play(Consumer<TwoSites> story) {
@@ -229,7 +234,7 @@ public final class TwoSites {
         world.after(PATIENCE.toNanos() / 2, storm::heal);
     }
 
-    private void reckon(boolean forced) {
+    void reckon(boolean forced) {
         storm.stop();
         storm.heal();
         if (forced) {

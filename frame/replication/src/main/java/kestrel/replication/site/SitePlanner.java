@@ -1,5 +1,6 @@
 package kestrel.replication.site;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class SitePlanner {
     private final Group group;
     private final SiteLease lease;
     private final PairNotes notes;
+    private final BooleanSupplier lacksGroup;
     private final List<Proof> proofs = new ArrayList<>();
     private @Nullable Change wanted;
     private long behindAt;
@@ -39,7 +41,9 @@ public final class SitePlanner {
     private long drainTerm = -1;
     private long drainEndsAt;
 
-    public SitePlanner(Group group, SiteLease lease, PairNotes notes) {
+    /** @param lacksGroup whether a partition or the order log has no leader */
+    public SitePlanner(Group group, SiteLease lease, PairNotes notes, BooleanSupplier lacksGroup) {
+        this.lacksGroup = lacksGroup;
         this.notes = notes;
         this.group = group;
         this.lease = lease;
@@ -168,9 +172,10 @@ public final class SitePlanner {
                     answer.accept("");
                     return;
                 }
-                String why = now.stage() == Stage.ATTACHED
-                        ? unfitness(group.host.platform().nanos())
-                        : SiteStatus.DETACHED;
+                long nowNanos = group.host.platform().nanos();
+                String why = now.stage() != Stage.ATTACHED
+                        ? SiteStatus.DETACHED
+                        : canDrain(nowNanos) ? unfitness(nowNanos) : SiteStatus.UNDRAINED;
                 answer.accept(why.isEmpty() ? want(now, now.at(Stage.HANDED_OVER)) : why);
             }
         }
@@ -200,10 +205,12 @@ public final class SitePlanner {
         return "";
     }
 
+    /** After a drain that has failed, the other partitions trade for as long again before the next. */
+    private boolean canDrain(long nowNanos) {
+        return !lacksGroup.getAsBoolean() && (drainTerm < 0 || nowNanos - drainEndsAt >= DRAIN_NANOS);
+    }
+
     private String unfitness(long nowNanos) {
-        if (drainTerm >= 0 && nowNanos - drainEndsAt < DRAIN_NANOS) {
-            return "a funds partition of the live site did not stop in time; see kestrel status there";
-        }
         String shortfall = lease.standby().shortfall(nowNanos);
         long lagNanos = lease.standby().lagNanos(nowNanos);
         return shortfall.isEmpty() && lagNanos >= KEEPS_UP_NANOS

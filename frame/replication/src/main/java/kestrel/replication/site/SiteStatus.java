@@ -30,6 +30,9 @@ public record SiteStatus(
     public static final String DETACHED =
             "it is detached, so it may lack confirmed transfers until it has caught up with the live site";
 
+    public static final String UNDRAINED =
+            "the live site cannot be drained, since one of its funds partitions or its order log is down or too slow";
+
     public static final String NO_GATEWAY = "none of its gateways runs";
 
     public enum Part {

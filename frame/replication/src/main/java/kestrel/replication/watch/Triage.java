@@ -78,6 +78,11 @@ public final class Triage {
         return lacksPartition;
     }
 
+    /** The same for any group, the order log included. */
+    public boolean lacksGroup() {
+        return lacksPartition || stalled;
+    }
+
     /** The same for a group without which no shard can match. */
     public boolean isMatchingStalled() {
         return stalled;
@@ -219,7 +224,11 @@ public final class Triage {
     }
 
     /** Whether a group has a leader that this member hears. */
-    public boolean isLed(int other, long nowNanos) {
+    public boolean isLed(int other) {
+        return isLed(other, group.host.platform().nanos());
+    }
+
+    private boolean isLed(int other, long nowNanos) {
         Link leader = leaders.leader(other);
         return other == group.partition || (leader != null && isHeard(leader.peer(), nowNanos));
     }

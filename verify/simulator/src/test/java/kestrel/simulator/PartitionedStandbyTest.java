@@ -1,0 +1,87 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.protocol.Sites.Stage;
+import kestrel.replication.site.SiteRequest;
+import kestrel.replication.site.SiteRequest.Kind;
+import kestrel.replication.site.SiteStatus;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stories of two sites with several funds partitions. */
+@Tag("slow")
+class PartitionedStandbyTest {
+    private static final Duration FOR_GOOD = Duration.ofHours(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, ClusterSpec.ORDER})
+    void aLiveSiteThatLacksAGroupSaysThatItCannotBeDrainedAndIsSeized(int group) {
+        play(sites -> {
+            members(sites.first, group).forEach(member -> member.stop(true, FOR_GOOD));
+            List<String> refusals = new ArrayList<>();
+
+            sites.await("the live site to refuse", () -> {
+                sites.standby.ask(new SiteRequest(Kind.HAND_OVER, sites.pair), refusals::add);
+                return refusals.contains(SiteStatus.UNDRAINED);
+            });
+
+            assertThat(sites.isPromoted()).isFalse();
+            sites.insist(sites.standby, Kind.SEIZE, sites::isPromoted);
+            sites.reckon(true);
+        });
+    }
+
+    @Test
+    void aMemberOfTheStandbysOrderLogFollowsOnFromAnothersSnapshot() {
+        play(sites -> {
+            List<Machine> members = members(sites.standby, ClusterSpec.ORDER);
+            members.forEach(member -> member.host.post(
+                    () -> member.sources().forEach(source -> source.store().ensureSnapshot(_ -> false))));
+            sites.runFor(Duration.ofSeconds(1));
+            Machine emptied = members.getLast();
+            emptied.stop(true, Duration.ofMillis(100));
+            emptied.host.disk().wipe();
+            members(sites.first, ClusterSpec.ORDER).forEach(member -> member.host.pause(Duration.ofSeconds(2)));
+            sites.runFor(Duration.ofSeconds(3));
+
+            long due = end(members.getFirst());
+            sites.await("the member to follow", () -> emptied.isLive() && end(emptied) > due);
+        });
+    }
+
+    @Test
+    void aForcedDetachRevivesEveryGroup() {
+        play(sites -> {
+            sites.storm.cutSites();
+            sites.storm.loseWitness(sites.first);
+            sites.await("the lease to run out", () -> !sites.first.leads());
+
+            sites.insist(sites.first, Kind.ABANDON, () -> sites.isAt(Stage.ALONE));
+
+            sites.await("the site to be whole", () -> sites.first.machines.stream().allMatch(Machine::isLive));
+        });
+    }
+
+    private static long end(Machine member) {
+        return member.sources().stream().mapToLong(source -> source.visible()).sum();
+    }
+
+    private static List<Machine> members(SimSite site, int group) {
+        return site.members().stream()
+                .filter(member -> member.process.partition() == group)
+                .toList();
+    }
+
+    private static void play(Consumer<TwoSites> story) {
+        Result result = TwoSites.forStory(1, 2, story);
+        assertThat(result.failed()).as(result.failure()).isFalse();
+    }
+}

@@ -1,5 +1,8 @@
 package kestrel.web;
 
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.Listing;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +12,7 @@ import java.util.function.Supplier;
 import kestrel.client.Markets;
 import kestrel.history.Page;
 import kestrel.history.Search;
-import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.Secrets;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 
@@ -23,15 +26,33 @@ final class LedgerPages {
         ORDERS
     }
 
-    private record Running(Kind kind, String keyId) {}
+    /** @param partitions those that the search waits for. Each set has places of its own too, since any of them may be away */
+    private record Places(Kind kind, List<Integer> partitions) {
+        Places(Kind kind) {
+            this(kind, List.of());
+        }
 
-    private final ClusterSpec cluster;
+        Places(Kind kind, long firstAccount, long lastAccount, Markets markets) {
+            this(kind, partitionsOf(Accounts.range(firstAccount, lastAccount), markets.listing()));
+        }
+
+        private static List<Integer> partitionsOf(Accounts accounts, Listing listing) {
+            return IntStream.range(0, listing.partitions())
+                    .filter(partition -> accounts.mayBeIn(partition, listing))
+                    .boxed()
+                    .toList();
+        }
+    }
+
+    private record Running(Places places, String keyId) {}
+
+    private final Supplier<Secrets> secrets;
     private final LedgerSource ledger;
     private final List<Running> running = new ArrayList<>();
 
-    LedgerPages(ClusterSpec cluster, LedgerSource ledger) {
+    LedgerPages(Supplier<Secrets> secrets, LedgerSource ledger) {
         this.ledger = ledger;
-        this.cluster = cluster;
+        this.secrets = secrets;
     }
 
     /** An account's fills, whichever door made them. */
@@ -41,41 +62,41 @@ final class LedgerPages {
         }
         Bookmark from = bookmark(fields, Field.PAGE, markets);
         Search search = from.resume(Search.of(Search.Topic.ACCOUNT, account, 0));
-        return search(Kind.CURRENT, key, () -> ledger.currentPage(search))
+        return search(new Places(Kind.CURRENT, account, account, markets), key, () -> ledger.currentPage(search))
                 .thenApply(page -> Calls.fills(
                         account,
                         page.fillsOf(account),
                         page.next() == Page.END
                                 ? ""
-                                : from.after(page).text(cluster.secret().get().signing())));
+                                : from.after(page).text(secrets.get().signing())));
     }
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
     CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets) {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
-        return search(Kind.SETTLED, key, () -> ledger.settledPage(search))
+        return search(new Places(Kind.SETTLED), key, () -> ledger.settledPage(search))
                 .thenCompose(page -> page.next() == Page.END
-                        ? search(Kind.CURRENT, key, () -> ledger.currentPage(search))
+                        ? search(new Places(Kind.CURRENT, key.firstAccount(), key.lastAccount(), markets), key, () -> ledger.currentPage(search))
                         : CompletableFuture.completedFuture(page))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().signing()));
+                        key, page, from.after(page), secrets.get().signing()));
     }
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
-        return search(Kind.STREAMED, key, () -> ledger.settledPage(PostTrade.search(key, from)))
+        return search(new Places(Kind.STREAMED), key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().signing()));
+                        key, page, from.after(page), secrets.get().signing()));
     }
 
     /** A page of the feed of orders. */
     CompletableFuture<Calls.Body> orderEvents(Key key, Fields fields, Markets markets) {
         // So that a cursor of the ledger is not taken for one of these.
-        String secret = cluster.secret().get().signing() + ":orders";
+        String secret = secrets.get().signing() + ":orders";
         Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
         return search(
-                Kind.ORDERS,
+                new Places(Kind.ORDERS, key.firstAccount(), key.lastAccount(), markets),
                 key,
                 () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
     }
@@ -85,11 +106,11 @@ final class LedgerPages {
                 fields,
                 field,
                 markets.listing().history(),
-                cluster.secret().get().signing());
+                secrets.get().signing());
     }
 
-    private <T> CompletableFuture<T> search(Kind kind, Key key, Supplier<Optional<T>> search) {
-        Running place = new Running(kind, key.id());
+    private <T> CompletableFuture<T> search(Places places, Key key, Supplier<Optional<T>> search) {
+        Running place = new Running(places, key.id());
         if (!start(place)) {
             return CompletableFuture.failedFuture(
                     HttpError.of(Reason.OVERLOADED, "too many searches of the ledger are running"));
@@ -109,7 +130,7 @@ final class LedgerPages {
 
     /** One key can take only half of the places. */
     private synchronized boolean start(Running place) {
-        return running.stream().filter(other -> other.kind == place.kind).count() < Limits.LEDGER_SEARCHES
+        return running.stream().filter(other -> other.places.equals(place.places)).count() < Limits.LEDGER_SEARCHES
                 && Collections.frequency(running, place) < Limits.LEDGER_SEARCHES / 2
                 && running.add(place);
     }

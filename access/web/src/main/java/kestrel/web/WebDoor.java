@@ -21,7 +21,7 @@ public final class WebDoor implements Door {
     /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
     public WebDoor(Doors doors, LedgerSource source, List<Route> more) {
         prices = new Prices(doors.marketData());
-        ledger = new LedgerPages(doors.site().spec(), source);
+        ledger = new LedgerPages(doors.site().spec().secret(), source);
         routes = Stream.concat(Api.routes().stream(), more.stream()).toList();
     }
 

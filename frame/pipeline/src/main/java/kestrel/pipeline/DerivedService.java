@@ -1,5 +1,6 @@
 package kestrel.pipeline;
 
+import kestrel.pipeline.stream.LaneCursors;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedService implements Agent, Source, Store.Owner<DerivedMachine> {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
     private static final int SPARE_SEGMENTS = 2;
+
+    /** Longer than an election, or than partitions take to come up together. */
+    private static final long HANDOVER_PATIENCE_NANOS = 3_000_000_000L;
 
     private final Host host;
     private final int index;
@@ -332,6 +336,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         boolean awaited = true;
         long tickAt;
         long appliedAtTick;
+        long progressedAt = host.platform().nanos();
         /** Once set, the machine's state is not to be trusted. */
         @Nullable
         Halt halt;
@@ -407,6 +412,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 if (store.isInDoubt()) {
                     tendDoubt();
                 } else {
+                    tendHandover(nowNanos);
                     tendInputs();
                 }
             }
@@ -500,6 +506,19 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 deadEnd.onProgress();
             }
             appliedAtTick = appliedBytes;
+        }
+
+        /** A replay from before the handover to the order log needs every partition, so a lane gets a later snapshot at once. */
+        private void tendHandover(long nowNanos) {
+            if (!wiring.hasOrderLog() || wiring.isSettlement(index) || halt != null) {
+                return;
+            }
+            progressedAt = appliedBytes == appliedAtTick && host.isStalled() ? progressedAt : nowNanos;
+            if (feed.isOrdered()) {
+                store.ensureSnapshot(LaneCursors::isOrdered);
+            } else if (!retired && nowNanos - progressedAt > HANDOVER_PATIENCE_NANOS) {
+                store.replaceWith(header -> !feed.isOrdered() && LaneCursors.isOrdered(header));
+            }
         }
 
         private void tendInputs() {

@@ -76,6 +76,11 @@ final class Inputs {
         }
     }
 
+    /** Whether it has left every partition's own log for the order log. */
+    boolean isOrdered() {
+        return ordered;
+    }
+
     /** A running total of the upstream log passed. */
     long passedBytes() {
         long sum = -skippedBytes;

@@ -63,8 +63,8 @@ final class SnapshotSchedule {
     }
 
     /** Makes the next one due now. */
-    void setWanted(boolean value) {
-        wanted = value;
+    void want() {
+        wanted = true;
     }
 
     boolean awaitsLive() {

@@ -367,7 +367,9 @@ public final class Store<M extends StateMachine> {
     public void ensureSnapshot(Predicate<SnapshotHeader> useful) {
         if (snapshots != null && !taker.isBusy()) {
             List<Snapshots.Kept> kept = snapshots.kept();
-            schedule.setWanted(kept.isEmpty() || !useful.test(kept.getLast().header()));
+            if (kept.isEmpty() || !useful.test(kept.getLast().header())) {
+                schedule.want();
+            }
         }
     }
 

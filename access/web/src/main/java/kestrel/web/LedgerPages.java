@@ -1,20 +1,20 @@
 package kestrel.web;
 
-import kestrel.protocol.client.Accounts;
-import kestrel.protocol.Listing;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import kestrel.client.Markets;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.pipeline.spec.Secrets;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
+import kestrel.protocol.client.Accounts;
 
 /** Searches the ledger, however old. These do not pass through funds, so the key's rights are checked here. Safe from any thread. */
 final class LedgerPages {
@@ -77,17 +77,20 @@ final class LedgerPages {
         Search search = PostTrade.search(key, from);
         return search(new Places(Kind.SETTLED), key, () -> ledger.settledPage(search))
                 .thenCompose(page -> page.next() == Page.END
-                        ? search(new Places(Kind.CURRENT, key.firstAccount(), key.lastAccount(), markets), key, () -> ledger.currentPage(search))
+                        ? search(
+                                new Places(Kind.CURRENT, key.firstAccount(), key.lastAccount(), markets),
+                                key,
+                                () -> ledger.currentPage(search))
                         : CompletableFuture.completedFuture(page))
-                .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), secrets.get().signing()));
+                .thenApply(page ->
+                        new PostTrade(key, page, from.after(page), secrets.get().signing()));
     }
 
     /** The same, with only what is settled already. */
     CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
         return search(new Places(Kind.STREAMED), key, () -> ledger.settledPage(PostTrade.search(key, from)))
-                .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), secrets.get().signing()));
+                .thenApply(page ->
+                        new PostTrade(key, page, from.after(page), secrets.get().signing()));
     }
 
     /** A page of the feed of orders. */
@@ -103,10 +106,7 @@ final class LedgerPages {
 
     Bookmark bookmark(Fields fields, Field field, Markets markets) {
         return Bookmark.from(
-                fields,
-                field,
-                markets.listing().history(),
-                secrets.get().signing());
+                fields, field, markets.listing().history(), secrets.get().signing());
     }
 
     private <T> CompletableFuture<T> search(Places places, Key key, Supplier<Optional<T>> search) {
@@ -130,7 +130,10 @@ final class LedgerPages {
 
     /** One key can take only half of the places. */
     private synchronized boolean start(Running place) {
-        return running.stream().filter(other -> other.places.equals(place.places)).count() < Limits.LEDGER_SEARCHES
+        return running.stream()
+                                .filter(other -> other.places.equals(place.places))
+                                .count()
+                        < Limits.LEDGER_SEARCHES
                 && Collections.frequency(running, place) < Limits.LEDGER_SEARCHES / 2
                 && running.add(place);
     }

@@ -32,7 +32,9 @@ public enum LaneRecord {
     /** A {@link CascadeMark}, in a shard's log. {@link ResultReader} gives it as a {@link #PROMPT}. */
     CASCADE,
     /** In a slice, from the order log: accounts whose orders must end, since their timers are due and their partition is away. */
-    STRANDED;
+    STRANDED,
+    /** In a slice: a {@link Prompt} that gets no answer, from another partition than the one that should have ended a pause. */
+    END_PAUSE;
 
     static final int ESCAPE = 7 << 5;
 

@@ -114,6 +114,7 @@ public final class SliceReader {
             case RESUME -> {}
             case STRANDED -> stranded = in.list(Decoder::varint);
             case PROMPT -> prompt = Prompt.read(in);
+            case END_PAUSE -> prompt = new Prompt(in.count(), false, 0);
             case VALUE_LIMIT -> {
                 salt = in.varint();
                 valueLimit = ValueLimit.read(in);

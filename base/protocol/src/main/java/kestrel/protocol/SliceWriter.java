@@ -83,6 +83,10 @@ public final class SliceWriter {
         limit.write(LaneRecord.VALUE_LIMIT.start(output()).varint(salt));
     }
 
+    public void endPause(int pair) {
+        LaneRecord.END_PAUSE.start(output()).varint(pair);
+    }
+
     public void resume() {
         LaneRecord.RESUME.start(output());
     }

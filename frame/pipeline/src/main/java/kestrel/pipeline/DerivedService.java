@@ -1,6 +1,5 @@
 package kestrel.pipeline;
 
-import kestrel.pipeline.stream.LaneCursors;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Digests;
+import kestrel.pipeline.stream.LaneCursors;
 import kestrel.pipeline.stream.Merge;
 import kestrel.pipeline.stream.RecentTrades;
 import kestrel.pipeline.stream.Source;

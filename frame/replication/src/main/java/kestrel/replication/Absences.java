@@ -55,6 +55,11 @@ final class Absences {
         return awayMillis.getOrDefault(partition, 0L);
     }
 
+    /** Whether the partition has a timer that has not been acted on. */
+    boolean isGuarded(int partition) {
+        return nextDueMillis(partition) != Long.MAX_VALUE;
+    }
+
     /** The shortest timeout that has not been acted on. */
     long nextDueMillis(int partition) {
         return nextDue.computeIfAbsent(

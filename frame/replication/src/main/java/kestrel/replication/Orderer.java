@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,9 @@ final class Orderer {
 
     /** By source whose backlog is awaited, until when. */
     private final Map<Integer, Long> backlogs = new HashMap<>();
+
+    /** The sources since whose last batch the shards have been told to go on with any long work that it left. */
+    private final BitSet relieved = new BitSet();
 
     private OrderReceipt committed = OrderReceipt.NONE;
     private Wiring wiring;
@@ -141,7 +145,7 @@ final class Orderer {
         }
         sources.forEach(Upstream::requireOneHistory);
         askers.values().forEach(this::sendReceipt);
-        silences.tick(machine.sources(), log.lastStamp(), awakeNanos);
+        silences.tick(machine.sources(), machine.absences::isGuarded, log.lastStamp(), awakeNanos);
         if (IntStream.range(0, machine.sources()).anyMatch(this::isAbsenceDue)) {
             // This log has no clock, and takes the stamp for that from any batch.
             IntStream.range(0, machine.sources()).forEach(source -> silences.probe(source, log.lastStamp()));
@@ -255,11 +259,12 @@ final class Orderer {
             absenceRecords.raw(own);
         }
         silences.onBatch(source, hasWork, machine.sources(), awakeNanos);
+        relieved.clear(source);
         take(source, next);
         append(micros, source);
     }
 
-    /** Whether the partition's absence has yet to be logged, or has grown to reach more of its timers. */
+    /** Whether the partition's absence has yet to be logged since its last batch, or has grown to reach more of its timers. */
     private boolean isAbsenceDue(int source) {
         long millis = silences.millis(source, awakeNanos);
         long logged = machine.absences.awayMillis(source);
@@ -267,7 +272,7 @@ final class Orderer {
                 || (sources.get(source).hasNext() && hasItsVenue(source))) {
             return false;
         }
-        return logged == 0 || millis >= machine.absences.nextDueMillis(source);
+        return logged == 0 || !relieved.get(source) || millis >= machine.absences.nextDueMillis(source);
     }
 
     /** The entries take the stamps of a partition that is present, since that one then has the shards go on with long work. */
@@ -283,6 +288,10 @@ final class Orderer {
                 append(micros, present);
             }
         }
+        for (int shard = 0; accounts.isEmpty() && shard < wiring.shards(); shard++) {
+            new SliceWriter(entry.slice(shard)).resume();
+        }
+        relieved.set(absent);
         Absences.away(absent, millis, absenceRecords);
         append(micros, present);
         group.note("funds partition " + absent + " has been away for " + millis

@@ -2,6 +2,7 @@ package kestrel.replication;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
@@ -9,7 +10,7 @@ import kestrel.replication.watch.Triage;
 
 /**
  * How long each partition has owed the order log's leader a batch. An idle venue writes nothing, so a partition owes one only once
- * another has had work for the lanes, or while it has no leader.
+ * another has had work for the lanes, while it has no leader, or while its timers run.
  */
 final class Silences {
     /** A failover takes a fraction of this. */
@@ -21,6 +22,7 @@ final class Silences {
     private final Leaders leaders;
     private final Triage triage;
     private final long[] owedSince = new long[Long.SIZE];
+    private final long[] lastBatchAt = new long[Long.SIZE];
 
     Silences(Leaders leaders, Triage triage) {
         this.leaders = leaders;
@@ -37,14 +39,22 @@ final class Silences {
             owedSince[other] = Math.min(owedSince[other], nowNanos);
         }
         owedSince[partition] = NOT_OWED;
+        lastBatchAt[partition] = nowNanos;
     }
 
-    void tick(int partitions, long lastStamp, long nowNanos) {
+    /**
+     * @param isGuarded whether a partition has timers that its absence would bring due
+     * @param nowNanos counts only the time for which this leader has run
+     */
+    void tick(int partitions, IntPredicate isGuarded, long lastStamp, long nowNanos) {
         for (int partition = 0; partition < partitions; partition++) {
-            if (!triage.isLed(partition, nowNanos)) {
+            // A leader that hangs or is cut off keeps its link for seconds, which is longer than many timers.
+            boolean owesSignOfLife = isGuarded.test(partition)
+                    && TimeUnit.NANOSECONDS.toMillis(nowNanos - lastBatchAt[partition]) >= PROBE_MILLIS;
+            if (owesSignOfLife || !triage.isLed(partition)) {
                 owedSince[partition] = Math.min(owedSince[partition], nowNanos);
             }
-            if (millis(partition, nowNanos) >= PROBE_MILLIS) {
+            if (owesSignOfLife || millis(partition, nowNanos) >= PROBE_MILLIS) {
                 probe(partition, lastStamp);
             }
         }

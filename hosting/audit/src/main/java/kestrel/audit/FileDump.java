@@ -125,6 +125,8 @@ public final class FileDump {
                         case TRANSFER -> transfer(slice.transfer);
                         case OPERATION -> slice.operated();
                         case RESUME -> "resume";
+                        case END_PAUSE ->
+                            "end the pause of pair " + slice.prompt().pair();
                         case STRANDED -> "stranded " + slice.stranded();
                         default -> slice.pair();
                     });

@@ -1,9 +1,9 @@
 package kestrel.operations;
 
-import kestrel.replication.site.SiteStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import kestrel.replication.site.SiteStatus;
 
 /**
  * Judges when the answers to a request about the two sites are a failure. Any one member of a standby can begin a promotion, so once

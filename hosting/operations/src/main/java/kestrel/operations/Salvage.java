@@ -424,7 +424,7 @@ public final class Salvage {
         }
         while (reader.hasNext()) {
             LaneRecord kind = reader.next();
-            if (kind != LaneRecord.RESUME && kind != LaneRecord.STRANDED) {
+            if (kind != LaneRecord.RESUME && kind != LaneRecord.STRANDED && kind != LaneRecord.END_PAUSE) {
                 return true;
             }
         }

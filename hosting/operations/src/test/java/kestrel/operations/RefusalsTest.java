@@ -2,9 +2,9 @@ package kestrel.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.replication.site.SiteStatus;
 import java.time.Duration;
 import java.util.List;
+import kestrel.replication.site.SiteStatus;
 import org.junit.jupiter.api.Test;
 
 class RefusalsTest {

@@ -107,7 +107,7 @@ final class FundsLeader implements Leadership {
         operators = new OperatorActions(state, context, recorder, outbox, reversals, prompts, waiters, this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
-        timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
+        timers = new DisconnectTimers(state, context, recorder, outbox, removals, queues, sessions, waiters);
         takeover = new Takeover(state, removals, timers, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);

@@ -484,7 +484,12 @@ public final class FundsState {
         int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
         long filled = orders.filledLots(order);
         receipts.finishOrder(
-                receipt, outcome, price, total, filled, filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
+                receipt,
+                outcome,
+                price,
+                total,
+                filled,
+                filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */

@@ -16,10 +16,14 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Sends a {@link Prompt} whenever a pair's book is not in the phase where it belongs, as when a pause has run out. That follows
- * from replicated state, so a new leader goes on by itself. A prompt that comes twice does nothing. Only partition 0 sends any.
+ * from replicated state, so a new leader goes on by itself. A prompt that comes twice does nothing. Only partition 0 sends any,
+ * but another ends a pause that is overdue, since partition 0 may be away.
  */
 public final class Prompts {
     private static final long LOOK_NANOS = 1_000_000;
+
+    /** Longer than partition 0 takes to fail over. */
+    private static final long OVERDUE_MICROS = 1_000_000;
 
     private final FundsState state;
     private final LeaderContext context;
@@ -27,6 +31,9 @@ public final class Prompts {
 
     /** By pair, the ticket of its last prompt in this term. */
     private final Long2LongHashMap tickets = new Long2LongHashMap(0);
+
+    /** By pair, the end of the last overdue pause that this partition has ended in this term. */
+    private final Long2LongHashMap endedPauses = new Long2LongHashMap(0);
 
     /** The pairs that may need one. */
     private final BitSet watched = new BitSet();
@@ -86,7 +93,7 @@ public final class Prompts {
 
     void work(long nowNanos) {
         Venue venue = state.venue();
-        if (state.partition != 0 || venue == null || nowNanos < nextLookNanos) {
+        if (venue == null || nowNanos < nextLookNanos) {
             return;
         }
         nextLookNanos = nowNanos + LOOK_NANOS;
@@ -97,10 +104,21 @@ public final class Prompts {
         long nowMicros = nowMicros();
         for (int id = watched.nextSetBit(0); id >= 0; id = watched.nextSetBit(id + 1)) {
             Pair pair = state.pair(id);
-            if (duePhase(pair, nowMicros) != state.phases.of(id) && isAnswered(pair)) {
+            if (state.partition != 0) {
+                endIfOverdue(pair, nowMicros);
+            } else if (duePhase(pair, nowMicros) != state.phases.of(id) && isAnswered(pair)) {
                 send(new Prompt(id, false, 0));
             }
             watched.set(id, isInAuction(pair));
+        }
+    }
+
+    private void endIfOverdue(Pair pair, long nowMicros) {
+        long endMicros = state.phases.runningPauseEndMicros(pair.id());
+        if (state.phases.of(pair.id()) == Phase.BREAKER
+                && duePhase(pair, nowMicros - OVERDUE_MICROS) == Phase.CONTINUOUS
+                && endedPauses.put(pair.id(), endMicros) != endMicros) {
+            recorder.endPause(pair);
         }
     }
 

@@ -97,6 +97,11 @@ public final class Recorder {
         state.notePhase(pair, phase, pauseEndMicros);
     }
 
+    /** Nothing counts it, so the state does not change. */
+    void endPause(Pair pair) {
+        slice(pair.shard()).endPause(pair.id());
+    }
+
     void resume(int shard) {
         slice(shard).resume();
     }

@@ -400,6 +400,9 @@ public final class MatchingMachine implements DerivedMachine {
                 }
                 results.answer(slice.valueLimit());
             }
+            case END_PAUSE -> {
+                return !budget.isSpent() && auctions.take(slice.prompt());
+            }
             case STRANDED -> {
                 return stranded.end(slice.stranded());
             }

@@ -10,7 +10,9 @@ import java.util.function.Function;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.protocol.Breaker;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Protection;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -19,6 +21,7 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Fate;
 import kestrel.protocol.operate.SetFrozen;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetProtection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -189,6 +192,86 @@ class AbsentPartitionTest extends FixScene {
         taker.send(buy("early", 4, 1, 20) + "|59=3").expectOnly("150=0", "150=F|11=early|31=20");
         run(4000);
         taker.send(buy("late", 4, 1, 20) + "|59=3").expectOnly("150=0", "150=C|11=late");
+    }
+
+    @Test
+    void aTimerRunsFromWhenItsPartitionFellSilentThoughNobodyTrades() {
+        ScriptedFirm taker = firm("TAKER").logOn(0, "|9002=4");
+        ask(client -> client.cancelAfter(3, 1, Duration.ofSeconds(2)));
+        fromDesk(new Request().limit(3, 33, 0, Side.SELL, TimeInForce.GTC, 20, 1));
+        run(100);
+        otherPartition().forEach(member -> member.host.pause(OUTAGE));
+
+        run(2500);
+
+        taker.send(buy("late", 4, 1, 20) + "|59=3").expectOnly("150=0", "150=C|11=late");
+    }
+
+    @Test
+    void aTimerIsConfirmedOnlyOnceTheOrderLogKnowsOfItAndRunsFromThen() {
+        fromDesk(new Request().limit(3, 33, 0, Side.SELL, TimeInForce.GTC, 20, 1));
+        run(100);
+        orderLog().forEach(member -> member.host.pause(Duration.ofMillis(600)));
+        long since = world.nanos();
+
+        ask(client -> client.cancelAfter(3, 1, Duration.ofMillis(300)));
+
+        assertThat(Duration.ofNanos(world.nanos() - since)).isGreaterThanOrEqualTo(Duration.ofMillis(600));
+        assertThat(labelsOf(3)).hasSize(1);
+        run(500);
+        assertThat(labelsOf(3)).isEmpty();
+    }
+
+    @Test
+    void aBreakersPauseEndsWithoutPartitionZero() {
+        ask(client -> client.operate(new SetProtection(0, Protection.NONE.with(new Breaker(1000, 60_000, 2000)))));
+        fromDesk(new Request().limit(5, 54, 0, Side.SELL, TimeInForce.GTC, 10, 2));
+        fromDesk(new Request().limit(3, 33, 0, Side.BUY, TimeInForce.GTC, 5, 1));
+        fromDesk(new Request().limit(5, 55, 0, Side.SELL, TimeInForce.GTC, 5, 1));
+        assertThat(labelsOf(3)).hasSize(1);
+
+        machines(Role.FUNDS).subList(0, 3).forEach(member -> member.stop(false, OUTAGE));
+        run(4000);
+
+        assertThat(labelsOf(3)).isEmpty();
+    }
+
+    @Test
+    void aSweepThatTheAbsentPartitionBeganIsFinished() {
+        int makers = 3 * cluster.blueprint.tradesPerEntry();
+        for (int id = 1; id <= makers; id++) {
+            fromDesk(new Request().limit(4, id, 0, Side.BUY, TimeInForce.GTC, 11, 1));
+        }
+        run(100);
+        machines(Role.MATCHING)
+                .forEach(twin ->
+                        otherPartition().forEach(member -> world.network().cut(twin.host, member.host)));
+        fromDesk(new Request().limit(3, 33, 0, Side.SELL, TimeInForce.GTC, 10, makers + 1));
+        run(50);
+        stopPartition();
+
+        ann.expect("150=F|11=22");
+    }
+
+    @Test
+    void aYoungVenuesShardsRestart() {
+        stopPartition();
+        machines(Role.MATCHING).forEach(twin -> twin.stop(false, Duration.ofMillis(100)));
+        run(3000);
+
+        ann.send(buy("sale", 4, 1, 10).replace("|54=1", "|54=2")).expect("150=0|11=sale");
+        ann.expect("150=F");
+    }
+
+    @Test
+    void aYoungVenuesTwinIsRefilledFromItsPeer() {
+        stopPartition();
+        Machine twin = cluster.holders(ServiceNames.derived(0, 2)).getFirst();
+        twin.stop(true, Duration.ofMillis(100));
+        twin.host.disk().wipe();
+        run(1000);
+
+        await(twin::isLive);
     }
 
     /** Ann hears of a fill that neither the other twin nor her funds leader has, and then nobody can work it out again. */

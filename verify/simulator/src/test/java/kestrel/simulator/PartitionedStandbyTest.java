@@ -66,7 +66,8 @@ class PartitionedStandbyTest {
 
             sites.insist(sites.first, Kind.ABANDON, () -> sites.isAt(Stage.ALONE));
 
-            sites.await("the site to be whole", () -> sites.first.machines.stream().allMatch(Machine::isLive));
+            sites.await(
+                    "the site to be whole", () -> sites.first.machines.stream().allMatch(Machine::isLive));
         });
     }
 

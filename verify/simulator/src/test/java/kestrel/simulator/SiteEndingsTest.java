@@ -1,9 +1,9 @@
 package kestrel.simulator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import kestrel.pipeline.spec.ClusterSpec;

@@ -58,7 +58,7 @@ public final class AccountCalls {
             return;
         }
         switch (call) {
-            case AccountCall.Timer timer -> outbox.reply(caller, timers.answer(caller, throttle, timer));
+            case AccountCall.Timer timer -> timers.submit(caller, throttle, timer);
             case AccountCall.ReadFate read ->
                 reads.start(caller, call.callId(), null, new FateRead(state, barriers, waiters, read));
             case AccountCall.ReadOrders read ->

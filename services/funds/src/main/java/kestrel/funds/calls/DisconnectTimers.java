@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
+import kestrel.funds.Outbox;
 import kestrel.funds.Recorder;
 import kestrel.funds.Removals;
 import kestrel.funds.RequestQueues;
@@ -57,10 +58,14 @@ public final class DisconnectTimers {
 
     private static final int WORK_PER_TURN = 1024;
 
+    /** A start that is confirmed once the order log has a batch with this stamp. */
+    private record Start(Caller caller, AccountCall.Timer call, long stamp) {}
+
     private final FundsState state;
     private final LeaderContext context;
     private final CancelTimers timers;
     private final Recorder recorder;
+    private final Outbox outbox;
     private final Removals removals;
     private final RequestQueues queues;
     private final SessionRequests sessions;
@@ -85,10 +90,14 @@ public final class DisconnectTimers {
      */
     private final SequencedMap<Integer, Long> unanswered = new LinkedHashMap<>();
 
+    /** By timer. The order log acts for this partition while that is away, so a timer guards nothing until that log knows of it. */
+    private final SequencedMap<Integer, Start> unordered = new LinkedHashMap<>();
+
     public DisconnectTimers(
             FundsState state,
             LeaderContext context,
             Recorder recorder,
+            Outbox outbox,
             Removals removals,
             RequestQueues queues,
             SessionRequests sessions,
@@ -97,6 +106,7 @@ public final class DisconnectTimers {
         this.state = state;
         this.timers = state.timers;
         this.recorder = recorder;
+        this.outbox = outbox;
         this.removals = removals;
         this.queues = queues;
         this.clock = clock;
@@ -112,20 +122,49 @@ public final class DisconnectTimers {
     }
 
     /** For a sender that may trade the account. No limit refuses a renewal, or the stop of a timer that runs. */
-    Reply answer(Caller caller, Throttle throttle, AccountCall.Timer call) {
+    void submit(Caller caller, Throttle throttle, AccountCall.Timer call) {
         int timer = timers.find(caller.keyTag(), call.name(), call.account());
         Reason fault = fault(caller, call, timer);
         if (fault != null) {
-            return new Reply.Failed(call.callId(), fault);
+            outbox.fail(caller, call.callId(), fault);
+            return;
         }
         long generation = generationOf(timer, caller.keyTag());
         if (call.step() != Step.RENEW && call.generation() == generation) {
             Reason obstacle = obstacle(caller.keyTag(), throttle, call, timer);
             if (obstacle != null) {
-                return new Reply.Failed(call.callId(), obstacle);
+                outbox.fail(caller, call.callId(), obstacle);
+                return;
             }
             timer = change(timer, caller.keyTag(), call);
         }
+        long stamp = context.stampFloor() + 1;
+        if (call.step() == Step.START
+                && timer != NONE
+                && isAsAsked(timer, call)
+                && context.laneStamp(stamp) == LeaderContext.NOT_ORDERED) {
+            deadlines.remove(timer, 0);
+            unanswered.remove(timer);
+            unordered.putLast(timer, new Start(caller, call, stamp));
+            context.requestSeal();
+        } else {
+            outbox.reply(caller, answer(caller, call, timer));
+        }
+    }
+
+    private void confirmOrderedStarts() {
+        while (!unordered.isEmpty()
+                && context.laneStamp(unordered.firstEntry().getValue().stamp) != LeaderContext.NOT_ORDERED) {
+            Start start = unordered.pollFirstEntry().getValue();
+            int timer = timers.find(start.caller.keyTag(), start.call.name(), start.call.account());
+            outbox.reply(start.caller, answer(start.caller, start.call, timer));
+        }
+        if (!unordered.isEmpty()) {
+            context.awaitFeedback();
+        }
+    }
+
+    private Reply answer(Caller caller, AccountCall.Timer call, int timer) {
         boolean applied = timer != NONE && isAsAsked(timer, call);
         if (applied && timers.isRunning(timer)) {
             renew(timer, caller);
@@ -151,7 +190,8 @@ public final class DisconnectTimers {
                 && fault(caller, renewal, timer) == null
                 && timers.isRunning(timer)
                 && isAsAsked(timer, renewal)
-                && !unanswered.containsKey(timer)) {
+                && !unanswered.containsKey(timer)
+                && !unordered.containsKey(timer)) {
             schedule(timer, 0);
         }
     }
@@ -178,6 +218,7 @@ public final class DisconnectTimers {
 
     /** Fires what is due, and returns whether there is more to do at once. */
     public boolean work() {
+        confirmOrderedStarts();
         while (!unanswered.isEmpty() && unanswered.firstEntry().getValue() < context.committedStamp()) {
             schedule(unanswered.pollFirstEntry().getKey(), 0);
         }
@@ -229,6 +270,9 @@ public final class DisconnectTimers {
                 ? millis < AccountCall.Timer.MIN_MILLIS || millis > AccountCall.Timer.MAX_MILLIS
                 : millis != 0) {
             return Reason.BAD_TIME;
+        }
+        if (call.step() == Step.START && unordered.containsKey(timer)) {
+            return Reason.RESULTS_PENDING;
         }
         // A firing that has begun is finished, by this leader or the next, before any call can touch the timer.
         return timer != NONE && timers.timeoutMillis(timer) == FIRING ? Reason.RESULTS_PENDING : null;

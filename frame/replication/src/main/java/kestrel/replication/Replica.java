@@ -94,8 +94,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private long movesAsStandby;
 
     private boolean leaving;
-    /** From then on it knows where its log began, also between two leaders. */
-    private boolean hasBeenReady;
     /** Whether the fence and the site's lease let the member take part in this turn. */
     boolean admitted;
 
@@ -327,7 +325,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
             replacement.step(
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
-            hasBeenReady |= isReady();
             lease.setHeaps(census.heaps());
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
@@ -498,7 +495,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     public @Nullable Cursor origin() {
         Venue venue = leaders.venue();
         if (venue == null
-                || !(hasBeenReady || isReady())
+                || !isReady()
                 || (group.partition >= venue.listing().partitions() && group.partition != ClusterSpec.ORDER)) {
             return null;
         }

@@ -94,8 +94,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private long movesAsStandby;
 
     private boolean leaving;
-    /** From then on it knows where its log began, also between two leaders. */
-    private boolean hasBeenReady;
     /** Whether the fence and the site's lease let the member take part in this turn. */
     boolean admitted;
 
@@ -128,7 +126,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
         pairNotes = new PairNotes(host, fence.archiveDisk());
-        sitePlanner = new SitePlanner(group, lease, pairNotes);
+        triage = new Triage(group, leaders, consensus, condition);
+        sitePlanner = new SitePlanner(group, lease, pairNotes, triage::lacksGroup);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
@@ -146,7 +145,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             }
         });
         replacement = new MemberReplacement(group, leaders, census);
-        triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
         deathWatch = new DeathWatch(group, member -> {
             announcer.tellOfEnding(member);
@@ -327,7 +325,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
             replacement.step(
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
-            hasBeenReady |= isReady();
             lease.setHeaps(census.heaps());
             followStopLease();
             pairNotes.step(leaders.venue(), nowNanos);
@@ -464,6 +461,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public void onClosing() {
+        if (standby != null) {
+            standby.onClosing();
+        }
         consensus.close("its log is being replaced");
         log = null;
         dropState();
@@ -495,7 +495,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     public @Nullable Cursor origin() {
         Venue venue = leaders.venue();
         if (venue == null
-                || !(hasBeenReady || isReady())
+                || !isReady()
                 || (group.partition >= venue.listing().partitions() && group.partition != ClusterSpec.ORDER)) {
             return null;
         }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterFolderTest {
-    private static final Listing LISTING = new Listing(
+    static final Listing LISTING = new Listing(
             2,
             4,
             List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),

@@ -426,7 +426,7 @@ final class Reporter {
         report.start(Event.REVERSAL, reversed.account(), fill.clientOrderId(), fill.pair());
         report.pairSeq = reversed.pairSeq();
         report.orderAtTrade = reversed.order();
-        report.inUncross = reversed.inUncross();
+        report.inUncross = reversed.fill().inUncross();
         report.level = reversed.level();
         report.levelPrice = reversed.level() ? reversed.order().price() : 0;
         report.tradeSeq = fill.tradeSeq();

@@ -353,15 +353,7 @@ final class Publisher implements Agent {
             mirror.market(notice.pair().id()).tell(notice);
         } else if (event
                 instanceof
-                ReversedFill(
-                        long timeMicros,
-                        long _,
-                        long pairSeq,
-                        Fill fill,
-                        var _,
-                        long bookedMicros,
-                        var _,
-                        var _)) {
+                ReversedFill(long timeMicros, long _, long pairSeq, Fill fill, var _, long bookedMicros, var _)) {
             Market market = mirror.market(fill.pair());
             if (market.seq() < pairSeq || mirror.timeMicros() < bookedMicros) {
                 return false;

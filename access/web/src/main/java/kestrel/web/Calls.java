@@ -250,6 +250,7 @@ final class Calls {
                 Reports.writeTerms(fill.pair(), fill.price(), fill.quantity(), markets, out);
                 Reports.writeFill(fill.pair(), fill.side(), fill.tradeSeq(), fill.maker(), fill.fee(), markets, out);
                 out.number("history", markets.listing().historyAt(fill.timeMicros()));
+                Reports.markUncross(fill.inUncross(), out);
                 Reports.markReversed(fill.reversed(), out).endObject();
             }
             out.endArray();

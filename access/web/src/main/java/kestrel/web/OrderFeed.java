@@ -16,11 +16,7 @@ import kestrel.history.OrderEvent;
 import kestrel.history.OrderEvents;
 import kestrel.history.Page;
 import kestrel.history.Search;
-import kestrel.protocol.Action;
 import kestrel.protocol.Key;
-import kestrel.protocol.Ladder;
-import kestrel.protocol.Request;
-import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.client.Accounts;
 
@@ -111,7 +107,7 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
             out.word("side", event.side);
         }
         switch (event.kind) {
-            case ACCEPTED -> writeRequest(Objects.requireNonNull(event.request), markets, out);
+            case ACCEPTED -> RequestTerms.write(Objects.requireNonNull(event.request), markets, out);
             case RESTING -> Reports.writeTerms(event.pair, event.price, event.quantity, markets, out);
             case FILL -> {
                 Reports.writeTerms(event.pair, event.price, event.quantity, markets, out);
@@ -130,9 +126,7 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
         if (event.levelPrice > 0) {
             out.amount("level_price", event.levelPrice, markets.tickSize(event.pair));
         }
-        if (event.inUncross) {
-            out.flag("uncross", true);
-        }
+        Reports.markUncross(event.inUncross, out);
         if (event.trip != null) {
             out.word("removal", event.trip);
         }
@@ -143,38 +137,5 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
             out.word("detail", event.detail);
         }
         out.endObject();
-    }
-
-    private static void writeRequest(Request request, Markets markets, Json out) {
-        out.word("action", request.action);
-        if (request.action == Action.NEW) {
-            out.text("type", request.market ? "market" : "limit").word("tif", request.tif);
-        }
-        if (request.action == Action.NEW || request.action == Action.REPLACE) {
-            Reports.writeTerms(request.pair, request.price, request.quantity, markets, out);
-        }
-        if (request.action == Action.CANCEL
-                || request.action == Action.REPLACE
-                || (request.action == Action.REMOVE && request.target >= 0)) {
-            out.number("target_client_order_id", request.target);
-        }
-        if (request.action == Action.REMOVE) {
-            out.word("removal", request.removal.asTold());
-        }
-        if (request.action == Action.QUOTE) {
-            writeLevels(request, Side.BUY, markets, out.name("bids"));
-            writeLevels(request, Side.SELL, markets, out.name("asks"));
-        }
-        Reports.writeLabel(request.options.label(), out);
-    }
-
-    private static void writeLevels(Request quote, Side side, Markets markets, Json out) {
-        Ladder ladder = Ladder.of(quote);
-        out.array();
-        for (int level = 0; level < ladder.count(side); level++) {
-            out.array().amount(ladder.price(side, level), markets.tickSize(quote.pair));
-            out.amount(ladder.lots(side, level), markets.lotSize(quote.pair)).endArray();
-        }
-        out.endArray();
     }
 }

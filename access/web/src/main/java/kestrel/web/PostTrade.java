@@ -92,6 +92,7 @@ final class PostTrade implements Calls.Body {
         if (match != null) {
             Reports.writeTerms(trade.pair(), match.price(), match.quantity(), markets, out);
             out.word("taker_side", match.takerSide());
+            Reports.markUncross(match.inUncross(), out);
             writeSide(
                     "maker",
                     ReversedFill.of(timeMicros, trade, match.takerSide().opposite()),

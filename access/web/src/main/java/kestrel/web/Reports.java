@@ -113,6 +113,12 @@ final class Reports {
                 .text("fee_asset", markets.asset(asset).name());
     }
 
+    static void markUncross(boolean inUncross, Json out) {
+        if (inUncross) {
+            out.flag("uncross", true);
+        }
+    }
+
     static Json markReversed(boolean reversed, Json out) {
         return reversed ? out.flag("reversed", true) : out;
     }
@@ -209,9 +215,7 @@ final class Reports {
         if (report.level) {
             out.amount("level_price", report.levelPrice, markets.tickSize(report.pair));
         }
-        if (report.inUncross) {
-            out.flag("uncross", true);
-        }
+        markUncross(report.inUncross, out);
         if (report.detail != null) {
             out.word("detail", report.detail);
         }

@@ -266,4 +266,15 @@ public final class Request {
                         number,
                         locked);
     }
+
+    /** Whether its {@link #quantity} is a number of lots that its sender gave. */
+    public boolean hasLots() {
+        return action == Action.NEW
+                || action == Action.REPLACE
+                || (action == Action.PROTECT && get(OrderField.BY_VALUE) == 0);
+    }
+
+    public boolean isPostOnlyReplace() {
+        return action == Action.REPLACE && tif == TimeInForce.POST_ONLY;
+    }
 }

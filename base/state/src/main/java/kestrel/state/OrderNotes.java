@@ -52,6 +52,11 @@ public final class OrderNotes {
         return note;
     }
 
+    /** A note that has only a label. */
+    public void addLabel(long account, long clientOrderId, String label) {
+        setLabel(notes.insert(account, clientOrderId), label);
+    }
+
     public void remove(int note) {
         notes.remove(note);
     }
@@ -88,7 +93,7 @@ public final class OrderNotes {
         return new OrderState(label(note), price, total, filled, notes.get(note, FILLED_VALUE));
     }
 
-    private String label(int note) {
+    public String label(int note) {
         if (notes.get(note, LABEL) == 0) {
             return "";
         }

@@ -143,6 +143,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** The receipt of an order that has ended keeps its label. */
+    public boolean keepLabelsInReceipts() {
+        return reach(Rulebook.V0_7);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -92,6 +92,16 @@ public final class Columns {
         return reference.isEmpty() ? out.empty() : out.anyText(reference);
     }
 
+    /** Whether an uncross made the trade that a record is, or reverses. Both its sides then paid the maker's fee. */
+    public CsvOutput uncross(LedgerRecord kind, LedgerReader record) {
+        ReverseTrade reversal = record.reversal();
+        ReverseTrade.Match match = reversal == null ? null : reversal.match();
+        if (kind != LedgerRecord.TRADE && match == null) {
+            return out.empty();
+        }
+        return out.text(Boolean.toString(match == null ? record.trade.inUncross : match.inUncross()));
+    }
+
     /** The key that sent a deposit or withdrawal, or that reversed a trade. */
     public CsvOutput key(LedgerRecord kind, LedgerReader record) {
         String keyId = switch (kind) {

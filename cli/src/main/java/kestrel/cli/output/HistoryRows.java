@@ -10,10 +10,13 @@ import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
@@ -28,7 +31,11 @@ import kestrel.protocol.operate.ReverseTrade;
 /** Writes an order's history as CSV. */
 public final class HistoryRows implements OrderHistory.Listener {
     public static final String HEADER =
-            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history";
+            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,"
+                    + "uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label";
+
+    /** Those after {@code uncross}, which only a request's row fills. */
+    private static final int OPTION_COLUMNS = 7;
 
     private final Listing listing;
     private final long account;
@@ -106,7 +113,9 @@ public final class HistoryRows implements OrderHistory.Listener {
                     .number(order)
                     .text(Words.of(side))
                     .text(Words.of(tif));
-            columns.priceAndQuantity(trade.pair, limit, total).empty(6).endRow();
+            columns.priceAndQuantity(trade.pair, limit, total)
+                    .empty(7 + OPTION_COLUMNS)
+                    .endRow();
         }
         onFill(stamp, trade);
     }
@@ -123,7 +132,8 @@ public final class HistoryRows implements OrderHistory.Listener {
                     .empty()
                     .number(owner);
             columns.assetAndAmount(asset, units);
-            columns.history(stamp, kind, record).endRow();
+            columns.history(stamp, kind, record);
+            columns.uncross(kind, record).empty(OPTION_COLUMNS).endRow();
         });
     }
 
@@ -138,13 +148,28 @@ public final class HistoryRows implements OrderHistory.Listener {
         if (request.action == Action.NEW) {
             out.text(Words.of(request.side)).text(Words.of(request.tif));
         } else {
-            out.empty(2);
+            out.empty().text(request.isPostOnlyReplace() ? Words.of(request.tif) : "");
         }
-        var _ = request.action == Action.NEW || request.action == Action.REPLACE
-                ? columns.priceAndQuantity(pair.id(), request.price, request.quantity)
-                : out.empty(2);
+        var _ = request.hasLots() ? columns.priceAndQuantity(pair.id(), request.price, request.quantity) : out.empty(2);
         out.empty(2);
-        endWithMoney(pair.paidAsset(request.side), request.locked);
+        money(pair.paidAsset(request.side), request.locked);
+        endWithOptions(pair, request);
+    }
+
+    private void endWithOptions(Pair pair, Request request) {
+        RequestOptions options = request.options;
+        out.empty(2);
+        var _ = request.maxSpend == 0 ? out.empty() : columns.amount(pair.quote(), request.maxSpend);
+        numberUnlessZero(options.expiresAt());
+        numberUnlessZero(options.validUntil());
+        out.text(options.selfTrade() == SelfTrade.CANCEL_TAKER ? "" : Words.of(options.selfTrade()));
+        numberUnlessZero(request.get(OrderField.WINDOW_MILLIS));
+        var _ = request.get(OrderField.BY_VALUE) == 0 ? out.empty() : columns.amount(pair.quote(), request.quantity);
+        (options.label().isEmpty() ? out.empty() : out.anyText(options.label())).endRow();
+    }
+
+    private void numberUnlessZero(long number) {
+        var _ = number == 0 ? out.empty() : out.number(number);
     }
 
     /** A row for each level that was asked for. The first of a side has what that side added to the locks. */
@@ -153,7 +178,8 @@ public final class HistoryRows implements OrderHistory.Listener {
         for (Side side : Side.values()) {
             for (int i = 0; i < asked.count(side); i++) {
                 onLevel(stamp, "quote", "", pair.id(), pairSeq, side, asked.price(side, i), asked.lots(side, i));
-                endWithMoney(pair.paidAsset(side), i == 0 ? Quotes.locked(quote, side) : 0);
+                money(pair.paidAsset(side), i == 0 ? Quotes.locked(quote, side) : 0);
+                endWithOptions(pair, quote);
             }
         }
     }
@@ -204,7 +230,8 @@ public final class HistoryRows implements OrderHistory.Listener {
         columns.priceAndQuantity(trade.pair, trade.price, trade.quantity).number(trade.tradeSeq);
         out.text(side == trade.takerSide ? "taker" : "maker");
         money(trade.receivedAsset(side), trade.fee(side));
-        columns.history(trade.timeMicros(stamp)).endRow();
+        columns.history(trade.timeMicros(stamp)).text(Boolean.toString(trade.inUncross));
+        out.empty(OPTION_COLUMNS).endRow();
     }
 
     private CsvOutput start(long stamp, String event, String reason, int pair, long pairSeq) {
@@ -214,7 +241,7 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     private void endWithMoney(int asset, long units) {
-        money(asset, units).empty().endRow();
+        money(asset, units).empty(2 + OPTION_COLUMNS).endRow();
     }
 
     private CsvOutput money(int asset, long units) {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
                 "Waits for settlement, then prints the ledger's postings as CSV. Those of one record sum to zero for each asset.")
 public final class LedgerCommand implements Runnable {
     private static final String HEADER =
-            "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference,key";
+            "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference,key,uncross";
 
     @Mixin
     DirOption dir = new DirOption();
@@ -46,7 +46,8 @@ public final class LedgerCommand implements Runnable {
                         columns.trade(kind, record);
                         columns.history(stamp, kind, record);
                         columns.reference(kind, record);
-                        columns.key(kind, record).endRow();
+                        columns.key(kind, record);
+                        columns.uncross(kind, record).endRow();
                     });
                 }
             });

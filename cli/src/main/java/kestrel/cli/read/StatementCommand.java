@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         description = "Prints an account's opening balances, postings and closing balances for a period, as CSV.")
 public final class StatementCommand implements Runnable {
     private static final String HEADER =
-            "time_us,kind,asset,amount,balance,pair,trade_seq,client_order_id,side,price,quantity,fee,history,reference,key";
+            "time_us,kind,asset,amount,balance,pair,trade_seq,client_order_id,side,price,quantity,fee,history,reference,key,uncross";
     private static final int DETAIL_COLUMNS = 5;
 
     @Mixin
@@ -88,7 +88,8 @@ public final class StatementCommand implements Runnable {
                             : out.empty(DETAIL_COLUMNS);
                     columns.history(stamp, kind, record);
                     columns.reference(kind, record);
-                    columns.key(kind, record).endRow();
+                    columns.key(kind, record);
+                    columns.uncross(kind, record).endRow();
                 }
             }));
         }
@@ -120,7 +121,7 @@ public final class StatementCommand implements Runnable {
             balances.forEach((asset, units) -> {
                 out.empty().text(kind);
                 columns.asset(asset).empty();
-                columns.amount(asset, units).empty(5 + DETAIL_COLUMNS).endRow();
+                columns.amount(asset, units).empty(6 + DETAIL_COLUMNS).endRow();
             });
         }
     }

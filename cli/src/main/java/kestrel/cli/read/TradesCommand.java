@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "trades", description = "Waits for settlement, then prints the ledger's trades as CSV.")
 public final class TradesCommand implements Runnable {
     private static final String HEADER = "pair,trade_seq,maker_account,maker_order,taker_account,taker_order,"
-            + "price,quantity,time_us,taker_side,maker_fee,taker_fee,history,reversed";
+            + "price,quantity,time_us,taker_side,maker_fee,taker_fee,history,reversed,uncross";
 
     @Mixin
     DirOption dir = new DirOption();
@@ -37,8 +37,8 @@ public final class TradesCommand implements Runnable {
                         page -> page.forEachRecord((stamp, kind, record) -> {
                             if (kind == LedgerRecord.TRADE) {
                                 print(record.timeMicros(stamp), record.trade, columns)
-                                        .text(Boolean.toString(page.isReversed(record.trade)))
-                                        .endRow();
+                                        .text(Boolean.toString(page.isReversed(record.trade)));
+                                columns.uncross(kind, record).endRow();
                             }
                         }));
             }

@@ -151,6 +151,10 @@ public final class OrderEvents {
             if (result.outcome == Outcome.APPLIED && result.request.action == Action.REPLACE) {
                 event.request = new Request().copyFrom(result.request);
             }
+            if (result.outcome == Outcome.TOO_LATE && events.size() > 1) {
+                // A replace takes its side from its target. With none, its acceptance has only a default.
+                events.get(events.size() - 2).side = null;
+            }
             if (event.isOfOrder) {
                 event.side = result.side;
                 event.order = result.subject == Subject.MAKER ? result.states.maker : result.states.requester;

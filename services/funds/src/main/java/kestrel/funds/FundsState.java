@@ -445,6 +445,7 @@ public final class FundsState {
                             price,
                             lots,
                             fee,
+                            false,
                             false));
         }
     }
@@ -458,6 +459,7 @@ public final class FundsState {
         int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
         receipts.finishOrder(
                 receipt, outcome, price, total, orders.filledLots(order), notes.filledValue(noteOf(order)));
+        receipts.keepLabel(receipt, notes, noteOf(order));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */

@@ -337,6 +337,23 @@ class OnceTest extends Story {
                 .containsExactly(first);
     }
 
+    @Test
+    void anOrderThatHasEndedKeepsItsLastLabelBeforeAndAfterItsReceiptIsFiled() {
+        String longest = "x".repeat(RequestOptions.MAX_LABEL_CHARS);
+        answers(
+                buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("first")),
+                replace(2, BTC_USD, 1, 11, 5).with(ONCE.withLabel(longest)),
+                sell(3, BTC_USD, 11, 5));
+        OrderState ended = new OrderState(longest, 11, 5, 5, 55);
+        assertThat(fate(1).order()).isEqualTo(ended);
+
+        passMillis(3000);
+        failOver();
+
+        assertThat(fate(1).outcome()).isEqualTo(Outcome.FILLED);
+        assertThat(fate(1).order()).isEqualTo(ended);
+    }
+
     private Fate fate(long id) {
         return ((AccountReply.FateOf) client.ask(new AccountCall.ReadFate(1, ANN, id))).fate();
     }

@@ -317,38 +317,38 @@ class OperatorCommandsTest {
         assertThat(succeed("balances")).contains("\n2,GOLD,100,100,0,", "\n4,USD,1000,1000,0,", "\n0,GOLD,0,0,0,");
         assertThat(rows(succeed("history --account=2 --order=7")))
                 .startsWith(
-                        "new,,GOLD-USD,1,7,sell,gtc,10.5,10,,,2,GOLD,10,",
-                        "resting,,GOLD-USD,1,7,sell,,10.5,10,,,2,,,",
-                        "fill,reversed,GOLD-USD,2,7,sell,,10.5,4,1,maker,2,,,0")
+                        "new,,GOLD-USD,1,7,sell,gtc,10.5,10,,,2,GOLD,10,,,,,,,,,",
+                        "resting,,GOLD-USD,1,7,sell,,10.5,10,,,2,,,,,,,,,,,",
+                        "fill,reversed,GOLD-USD,2,7,sell,,10.5,4,1,maker,2,,,0,false,,,,,,,")
                 .contains(
-                        "posting,trade,GOLD-USD,,,,,,,1,,0,GOLD,0.04,0",
-                        "cancel,,GOLD-USD,3,8,,,,,,,2,,,",
-                        "done,cancelled,GOLD-USD,3,7,,,,,,,2,GOLD,6,",
-                        "done,applied,GOLD-USD,3,8,,,,,,,2,,,")
-                .endsWith("posting,reverse_trade,GOLD-USD,,,,,,,1,,2,GOLD,4,0")
+                        "posting,trade,GOLD-USD,,,,,,,1,,0,GOLD,0.04,0,false,,,,,,,",
+                        "cancel,,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,",
+                        "done,cancelled,GOLD-USD,3,7,,,,,,,2,GOLD,6,,,,,,,,,",
+                        "done,applied,GOLD-USD,3,8,,,,,,,2,,,,,,,,,,,")
+                .endsWith("posting,reverse_trade,GOLD-USD,,,,,,,1,,2,GOLD,4,0,false,,,,,,,")
                 .hasSize(16);
         assertThat(fail("history --account=2 --order=99")).contains("no order 99");
 
         String statement = succeed("statement --account=4");
         assertThat(rows(statement))
                 .containsExactly(
-                        "deposit,USD,1000,1000,,,,,,,,,gold,operator",
-                        "trade,USD,-42,958,GOLD-USD,1,1,buy,10.5,4,,0,,",
-                        "trade,GOLD,3.96,3.96,GOLD-USD,1,1,buy,10.5,4,0.04,0,,",
-                        "reverse_trade,USD,42,1000,GOLD-USD,1,,,,,,0,,operator",
-                        "reverse_trade,GOLD,-3.96,0,GOLD-USD,1,,,,,,0,,operator",
-                        "closing,USD,,1000,,,,,,,,,,",
-                        "closing,GOLD,,0,,,,,,,,,,");
+                        "deposit,USD,1000,1000,,,,,,,,,gold,operator,",
+                        "trade,USD,-42,958,GOLD-USD,1,1,buy,10.5,4,,0,,,false",
+                        "trade,GOLD,3.96,3.96,GOLD-USD,1,1,buy,10.5,4,0.04,0,,,false",
+                        "reverse_trade,USD,42,1000,GOLD-USD,1,,,,,,0,,operator,false",
+                        "reverse_trade,GOLD,-3.96,0,GOLD-USD,1,,,,,,0,,operator,false",
+                        "closing,USD,,1000,,,,,,,,,,,",
+                        "closing,GOLD,,0,,,,,,,,,,,");
         List<String> times = statement
                 .lines()
                 .map(line -> line.substring(0, line.indexOf(',')))
                 .toList();
         String period = " --from=" + times.get(2) + " --to=" + times.get(4);
         assertThat(rows(succeed("statement --account=4" + period)))
-                .startsWith("opening,USD,,1000,,,,,,,,,,")
-                .endsWith("closing,USD,,958,,,,,,,,,,", "closing,GOLD,,3.96,,,,,,,,,,")
+                .startsWith("opening,USD,,1000,,,,,,,,,,,")
+                .endsWith("closing,USD,,958,,,,,,,,,,,", "closing,GOLD,,3.96,,,,,,,,,,,")
                 .hasSize(5);
-        assertThat(succeed("ledger" + period)).hasLineCount(6).contains(",trade,0,GOLD,0.04,GOLD-USD,1,0,,\n");
+        assertThat(succeed("ledger" + period)).hasLineCount(6).contains(",trade,0,GOLD,0.04,GOLD-USD,1,0,,,false\n");
         assertThat(fail("statement --account=4 --from=01/02/2026")).contains("2026-03-01");
         assertThat(inspect("settlement-0/log/settlement", ".segment") + inspect("../archive/ledger", ".segment"))
                 .contains("ReverseTrade[");

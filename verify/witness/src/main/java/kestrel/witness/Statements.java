@@ -265,9 +265,14 @@ public final class Statements {
     }
 
     private static boolean isSameEnd(@Nullable OrderState reported, OrderState told) {
+        // Under the rules of 0.6.0, and for FIX, a receipt has no label.
         return reported != null
                 && told.equals(new OrderState(
-                        "", reported.price(), reported.total(), reported.filled(), reported.filledValue()));
+                        told.label().isEmpty() ? "" : reported.label(),
+                        reported.price(),
+                        reported.total(),
+                        reported.filled(),
+                        reported.filledValue()));
     }
 
     private void check(ToldFills told) {
@@ -289,7 +294,8 @@ public final class Statements {
                                     report.price,
                                     report.quantity,
                                     report.fee,
-                                    fill.reversed())),
+                                    fill.reversed(),
+                                    report.inUncross)),
                     fill + " is listed twice, or was reported as " + report);
         }
         if (told.fills.size() < AccountCall.ReadFills.MAX_ROWS) {

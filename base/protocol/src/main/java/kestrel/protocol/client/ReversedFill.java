@@ -17,17 +17,9 @@ import kestrel.protocol.operate.ReverseTrade;
  * @param order as the trade left it, without its label. All is zero for a trade of a release before 0.6.0
  * @param bookedMicros the time of the trade's entry, which is later than its own in an uncross. Clients are not sent it
  * @param level whether the order is a level of the quote that has its id. False if the reversal was stored without that
- * @param inUncross whether an uncross made the trade. The same holds for it
  */
 public record ReversedFill(
-        long timeMicros,
-        long account,
-        long pairSeq,
-        Fill fill,
-        OrderState order,
-        long bookedMicros,
-        boolean level,
-        boolean inUncross)
+        long timeMicros, long account, long pairSeq, Fill fill, OrderState order, long bookedMicros, boolean level)
         implements LaneEvent {
     static final int TYPE = 2;
 
@@ -44,37 +36,30 @@ public record ReversedFill(
                 match.price(),
                 match.quantity(),
                 received.fee(),
-                true);
+                true,
+                match.inUncross());
         ReverseTrade.Orders orders = match.orders();
         OrderState order = orders == null ? OrderState.NONE : side == Side.BUY ? orders.buy() : orders.sell();
         boolean level = orders != null && (side == Side.BUY ? orders.buyIsLevel() : orders.sellIsLevel());
         return new ReversedFill(
-                timeMicros,
-                received.receiver(),
-                match.pairSeq(),
-                fill,
-                order,
-                Stamp.micros(match.stamp()),
-                level,
-                match.inUncross());
+                timeMicros, received.receiver(), match.pairSeq(), fill, order, Stamp.micros(match.stamp()), level);
     }
 
     static ReversedFill read(Decoder in) {
-        return new ReversedFill(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Fill.read(in).asReversed(),
-                OrderState.read(in),
-                0,
-                in.hasRemaining() && in.flag(),
-                in.hasRemaining() && in.flag());
+        long timeMicros = in.varint();
+        long account = in.varint();
+        long pairSeq = in.varint();
+        Fill fill = Fill.read(in).asReversed();
+        OrderState order = OrderState.read(in);
+        boolean level = in.hasRemaining() && in.flag();
+        boolean inUncross = in.hasRemaining() && in.flag();
+        return new ReversedFill(timeMicros, account, pairSeq, inUncross ? fill.asOfUncross() : fill, order, 0, level);
     }
 
     @Override
     public void write(Encoder out) {
         fill.write(out.u8(TYPE).varint(timeMicros).varint(account).varint(pairSeq));
         order.write(out);
-        out.flag(level).flag(inUncross);
+        out.flag(level).flag(fill.inUncross());
     }
 }

@@ -55,7 +55,10 @@ public sealed interface AccountReply extends Reply {
             long callId = in.varint();
             List<Fill> rows = new ArrayList<>(in.list(Fill::read));
             rows.replaceAll(row -> in.flag() ? row.asReversed() : row);
-            return new Fills(callId, List.copyOf(rows), in.flag() ? FillsMark.read(in) : null);
+            FillsMark next = in.flag() ? FillsMark.read(in) : null;
+            // Gateways of 0.6.0 end here.
+            rows.replaceAll(row -> in.hasRemaining() && in.flag() ? row.asOfUncross() : row);
+            return new Fills(callId, List.copyOf(rows), next);
         }
 
         @Override
@@ -66,6 +69,7 @@ public sealed interface AccountReply extends Reply {
             if (next != null) {
                 next.write(out);
             }
+            rows.forEach(row -> out.flag(row.inUncross()));
         }
     }
 

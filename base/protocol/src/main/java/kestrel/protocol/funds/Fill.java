@@ -13,6 +13,7 @@ import kestrel.protocol.ledger.LedgerTrade;
  * @param quantity in lots
  * @param fee in units of the asset received
  * @param reversed whether an operator has undone the trade since
+ * @param inUncross whether an auction's uncross made the trade, so that both sides paid the maker's fee
  */
 public record Fill(
         long timeMicros,
@@ -24,8 +25,9 @@ public record Fill(
         long price,
         long quantity,
         long fee,
-        boolean reversed) {
-    /** Leaves out {@link #reversed}. */
+        boolean reversed,
+        boolean inUncross) {
+    /** Leaves out {@link #reversed} and {@link #inUncross}. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).varint(tradeSeq);
         out.code(side).flag(maker).varint(price).varint(quantity).varint(fee);
@@ -42,6 +44,7 @@ public record Fill(
                 in.varint(),
                 in.varint(),
                 in.varint(),
+                false,
                 false);
     }
 
@@ -56,10 +59,15 @@ public record Fill(
                 trade.price,
                 trade.quantity,
                 trade.fee(side),
-                reversed);
+                reversed,
+                trade.inUncross);
     }
 
     public Fill asReversed() {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, true);
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, true, inUncross);
+    }
+
+    public Fill asOfUncross() {
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, reversed, true);
     }
 }

@@ -16,6 +16,10 @@ public final class Receipt {
     private static final int ACTION_SHIFT = 24;
     private static final int SIDE_SHIFT = 16;
     private static final int STATE_SHIFT = 8;
+
+    /** In a row, above the action. */
+    private static final int HAS_LABEL = 1 << 7;
+
     private static final long ENDING_MASK = 0xFFFF;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
 
@@ -38,6 +42,11 @@ public final class Receipt {
     long detail;
 
     long filledValue;
+
+    /** Of an order that has ended. */
+    String label = "";
+
+    private boolean rowHasLabel;
 
     /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
     static long fingerprint(Request request, boolean withTifOfReplace) {
@@ -139,14 +148,20 @@ public final class Receipt {
                 pair(),
                 Side.values()[byteOf(kind, SIDE_SHIFT)],
                 action == Action.NEW ? 0 : detail,
-                new OrderState("", price, total, action == Action.NEW ? detail : 0, filledValue));
+                new OrderState(label, price, total, action == Action.NEW ? detail : 0, filledValue));
     }
 
     void write(Encoder out) {
         out.signed(account).varint(clientOrderId);
-        out.u8(byteOf(kind, ACTION_SHIFT) << 4 | byteOf(kind, SIDE_SHIFT) << 3 | byteOf(kind, STATE_SHIFT));
+        out.u8((label.isEmpty() ? 0 : HAS_LABEL)
+                | byteOf(kind, ACTION_SHIFT) << 4
+                | byteOf(kind, SIDE_SHIFT) << 3
+                | byteOf(kind, STATE_SHIFT));
         out.u8(byteOf(kind, 0)).signed(kind >> Integer.SIZE).i32(fingerprint);
         out.varint(price).varint(total).varint(detail).varint(filledValue);
+        if (!label.isEmpty()) {
+            out.text(label);
+        }
         if (origin != 0) {
             out.i32(origin);
         }
@@ -157,7 +172,8 @@ public final class Receipt {
         account = in.signed();
         clientOrderId = in.varint();
         int packed = in.u8();
-        kind = (long) (packed >> 4) << ACTION_SHIFT | (packed >> 3 & 1) << SIDE_SHIFT | (packed & 7) << STATE_SHIFT;
+        rowHasLabel = (packed & HAS_LABEL) != 0;
+        kind = (long) (packed >> 4 & 7) << ACTION_SHIFT | (packed >> 3 & 1) << SIDE_SHIFT | (packed & 7) << STATE_SHIFT;
     }
 
     void readRest(Decoder in) {
@@ -167,6 +183,7 @@ public final class Receipt {
         total = in.varint();
         detail = in.varint();
         filledValue = in.varint();
+        label = rowHasLabel ? in.text() : "";
         // A row is padded with zeros.
         origin = in.remaining() < Integer.BYTES ? 0 : in.i32();
     }

@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.RequestOptions;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
@@ -24,7 +25,7 @@ public final class ReceiptFile {
 
     private static final int PAGE_WORDS = 256;
     private static final int MAX_PAGES = 1 << 21;
-    private static final int MAX_ROW_BYTES = 96;
+    private static final int MAX_ROW_BYTES = 96 + RequestOptions.MAX_LABEL_CHARS;
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 

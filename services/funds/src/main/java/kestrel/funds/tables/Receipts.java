@@ -13,6 +13,7 @@ import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.OrderNotes;
 import kestrel.state.RecordTable;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ public final class Receipts {
     private final RecordTable receipts;
     private final LongArray ends;
 
+    /** Of the finished receipts that wait to be filed. */
+    private final OrderNotes labels;
+
     private final Lookahead oldest;
     private final Receipt view = new Receipt();
 
@@ -77,6 +81,7 @@ public final class Receipts {
         cutoffs = new ResendCutoffs(memory);
         shares = new ReceiptShares(memory);
         served = memory.addedIn(Rulebook.V0_5).newArray();
+        labels = new OrderNotes(memory.addedIn(Rulebook.V0_7));
     }
 
     public Lookahead lookahead() {
@@ -225,6 +230,17 @@ public final class Receipts {
         receipts.set(receipt, FILLED_VALUE, filledValue);
     }
 
+    /**
+     * For an order that has just finished. A FIX order has an origin, and its label is left out: that is its ClOrdID, which its session
+     * knows, and would make nearly every such receipt half as large again.
+     */
+    public void keepLabel(int receipt, OrderNotes open, int note) {
+        String label = originOf(receipt) == 0 && rules.keepLabelsInReceipts() ? open.label(note) : "";
+        if (!label.isEmpty()) {
+            labels.addLabel(receipts.keyA(receipt), receipts.keyB(receipt), label);
+        }
+    }
+
     public long lastDate() {
         return Math.max(ends.get(LAST_DATE), file.lastDate());
     }
@@ -293,6 +309,10 @@ public final class Receipts {
         for (int i = 0; i < count; i++) {
             int receipt = (int) ends.get(OLDEST);
             ends.set(OLDEST, next(receipt));
+            int label = labelOf(receipt);
+            if (label != NONE) {
+                labels.remove(label);
+            }
             receipts.remove(receipt);
         }
     }
@@ -324,11 +344,21 @@ public final class Receipts {
         return (int) receipts.get(receipt, QUEUE);
     }
 
+    private int originOf(int receipt) {
+        return Math.min(0, (int) (receipts.get(receipt, QUEUE) >> Integer.SIZE));
+    }
+
+    private int labelOf(int receipt) {
+        return labels.size() == 0 ? NONE : labels.find(receipts.keyA(receipt), receipts.keyB(receipt));
+    }
+
     private Receipt view(int receipt) {
         view.account = receipts.keyA(receipt);
         view.clientOrderId = receipts.keyB(receipt);
         view.fingerprint = (int) receipts.get(receipt, FINGERPRINT);
-        view.origin = Math.min(0, (int) (receipts.get(receipt, QUEUE) >> Integer.SIZE));
+        view.origin = originOf(receipt);
+        int label = labelOf(receipt);
+        view.label = label == NONE ? "" : labels.label(label);
         view.kind = receipts.get(receipt, KIND);
         view.price = receipts.get(receipt, PRICE);
         view.total = receipts.get(receipt, TOTAL);

@@ -99,6 +99,11 @@ class AuctionsTest {
                 "{'change':'reference','pair_seq':4,'price':'9'}",
                 "{'change':'uncross','pair_seq':5,'price':'9','volume':'2'}");
         await(market, "MarketMessage", "{'type':'auction','auction':null}");
+        for (String read : List.of("/v1/fills", "/v1/history")) {
+            schemas.check(web.get(read + "?account=" + seller).is(200, "{'fills':[{'uncross':true}]}"), "Fills");
+        }
+        assertThat(web.get("/v1/ledger").body().path("records"))
+                .anyMatch(record -> Jsons.has(record, Jsons.parse("{'pair':'" + pair.name() + "','uncross':true}")));
         assertThat(venue.operator().balances(buyer))
                 .extracting(row -> row.available() / 100_000_000)
                 .containsExactlyInAnyOrder(1002L, 1000L - 2 * 9 - 12);

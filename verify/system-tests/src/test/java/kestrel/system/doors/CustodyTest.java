@@ -57,9 +57,9 @@ class CustodyTest {
         }
         venue.cluster().up(TestVenue.PATIENCE);
         assertThat(run("statement --account=" + account))
-                .containsPattern(",deposit,USD,100.5,100.5,+\"wire 1, part A\"," + key.id() + "\n")
-                .containsPattern(",withdrawal,USD,-0.5,124,+out-2," + key.id() + "\n");
-        assertThat(run("ledger")).containsPattern(",deposit,900,USD,1,+in-23," + key.id() + "\n");
+                .containsPattern(",deposit,USD,100.5,100.5,+\"wire 1, part A\"," + key.id() + ",\n")
+                .containsPattern(",withdrawal,USD,-0.5,124,+out-2," + key.id() + ",\n");
+        assertThat(run("ledger")).containsPattern(",deposit,900,USD,1,+in-23," + key.id() + ",\n");
         assertThat(run("operations")).doesNotContain("batch");
         assertThat(Audit.run(venue.folder().spec()).passed()).isTrue();
     }

@@ -27,7 +27,11 @@ import kestrel.protocol.Ladder;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
@@ -136,6 +140,37 @@ class OrderFeedTest {
         assertThat(feed(all, "?since=" + since)).hasSize((int) whole.stream()
                 .filter(event -> event.required("time_us").asLong() >= since)
                 .count());
+    }
+
+    @Test
+    void aRequestIsRecordedWithWhatWasSentAndNothingElse() throws InterruptedException {
+        int pair = venue.newPair().id();
+        long account = venue.newAccount();
+        long expiry = 4_000_000_000_000_000L;
+        RequestOptions options = RequestOptions.NONE.withExpiry(expiry).withSelfTrade(SelfTrade.CANCEL_MAKER);
+        Ladder offTheGrid = Ladder.builder().bid(0, 2).ask(105, 1).build();
+        for (Request request : List.of(
+                new Request()
+                        .limit(account, 1, pair, Side.SELL, TimeInForce.GTC, 200, 1)
+                        .with(options),
+                Quotes.fail(new Request().quote(account, 2, pair, offTheGrid), Reason.OFF_TICK),
+                new Request().protect(account, 3, pair, 4, 500),
+                new Request().replace(account, 4, pair, 99, 200, 1))) {
+            venue.operator().send(request, 0);
+            venue.operator().drain();
+        }
+
+        List<JsonNode> accepted = feed(all, "").stream()
+                .filter(event -> event.has("action") && event.path("account").asLong(0) == account)
+                .toList();
+        Jsons.assertAll(
+                accepted,
+                "{'expires_at':" + expiry + ",'self_trade':'cancel_maker'}",
+                "{'asks':[['105','1']]}",
+                "{'quantity':'4','window_ms':500}",
+                "{'target_client_order_id':99}");
+        assertThat(accepted.get(1).has("bids")).isFalse();
+        assertThat(accepted.get(3).has("side")).isFalse();
     }
 
     @Test

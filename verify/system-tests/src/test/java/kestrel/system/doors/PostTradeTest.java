@@ -139,8 +139,8 @@ class PostTradeTest {
         }
         assertThat(command("trades").lines().filter(row -> row.startsWith(pair.name() + ",")))
                 .satisfiesExactly(
-                        first -> assertThat(first).contains("," + time + ",").endsWith(",true"),
-                        second -> assertThat(second).endsWith(",false"));
+                        first -> assertThat(first).contains("," + time + ",").endsWith(",true,false"),
+                        second -> assertThat(second).endsWith(",false,false"));
         assertThat(command("history --account " + ann + " --order " + (lastId - 2)))
                 .contains(",fill,reversed,");
     }

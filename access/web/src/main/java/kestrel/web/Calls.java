@@ -252,6 +252,7 @@ final class Calls {
                 Reports.writeFill(fill.pair(), fill.side(), fill.tradeSeq(), fill.maker(), fill.fee(), markets, out);
                 Reports.writeRebate(fill.pair(), fill.side(), fill.rebate(), markets, out);
                 out.number("history", markets.listing().historyAt(fill.timeMicros()));
+                Reports.markUncross(fill.inUncross(), out);
                 Reports.markReversed(fill.reversed(), out).endObject();
             }
             out.endArray();

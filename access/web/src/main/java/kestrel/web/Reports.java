@@ -124,6 +124,12 @@ final class Reports {
                 .text("rebate_asset", markets.asset(asset).name());
     }
 
+    static void markUncross(boolean inUncross, Json out) {
+        if (inUncross) {
+            out.flag("uncross", true);
+        }
+    }
+
     static Json markReversed(boolean reversed, Json out) {
         return reversed ? out.flag("reversed", true) : out;
     }
@@ -231,9 +237,7 @@ final class Reports {
         if (report.level) {
             out.amount("level_price", report.levelPrice, markets.tickSize(report.pair));
         }
-        if (report.inUncross) {
-            out.flag("uncross", true);
-        }
+        markUncross(report.inUncross, out);
         if (report.detail != null) {
             out.word("detail", report.detail);
         }

@@ -10,10 +10,13 @@ import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.LevelList;
 import kestrel.protocol.Listing;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.ResultReader;
+import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Subject;
@@ -28,7 +31,11 @@ import kestrel.protocol.operate.ReverseTrade;
 /** Writes an order's history as CSV. */
 public final class HistoryRows implements OrderHistory.Listener {
     public static final String HEADER =
-            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,stop_price";
+            "time_us,event,reason,pair,pair_seq,request_id,side,tif,price,quantity,trade_seq,liquidity,account,asset,amount,history,"
+                    + "stop_price,uncross,max_spend,expires_at,valid_until,self_trade,window_ms,value,label";
+
+    /** Those after {@code uncross}, which only a request's row fills. */
+    private static final int OPTION_COLUMNS = 7;
 
     private final Listing listing;
     private final long account;
@@ -111,7 +118,9 @@ public final class HistoryRows implements OrderHistory.Listener {
                     .number(order)
                     .text(Words.of(side))
                     .text(Words.of(tif));
-            columns.priceAndQuantity(trade.pair, limit, total).empty(7).endRow();
+            columns.priceAndQuantity(trade.pair, limit, total)
+                    .empty(8 + OPTION_COLUMNS)
+                    .endRow();
         }
         onFill(stamp, trade);
     }
@@ -128,7 +137,8 @@ public final class HistoryRows implements OrderHistory.Listener {
                     .empty()
                     .number(owner);
             columns.assetAndAmount(asset, units);
-            columns.history(stamp, kind, record).empty().endRow();
+            columns.history(stamp, kind, record).empty();
+            columns.uncross(kind, record).empty(OPTION_COLUMNS).endRow();
         });
     }
 
@@ -148,14 +158,29 @@ public final class HistoryRows implements OrderHistory.Listener {
         if (request.action == Action.NEW) {
             out.text(Words.of(request.side)).text(Words.of(request.tif));
         } else {
-            out.empty(2);
+            out.empty().text(request.isPostOnlyReplace() ? Words.of(request.tif) : "");
         }
-        var _ = request.action == Action.NEW || request.action == Action.REPLACE
-                ? columns.priceAndQuantity(pair.id(), request.price, request.quantity)
-                : out.empty(2);
+        var _ = request.hasLots() ? columns.priceAndQuantity(pair.id(), request.price, request.quantity) : out.empty(2);
         out.empty(2);
-        endWithMoney(
-                pair.paidAsset(request.side), request.isTriggered() ? 0 : request.locked, pair, request.stopPrice());
+        money(pair.paidAsset(request.side), request.isTriggered() ? 0 : request.locked);
+        endWithOptions(pair, request);
+    }
+
+    private void endWithOptions(Pair pair, Request request) {
+        RequestOptions options = request.options;
+        out.empty();
+        columns.price(pair.id(), request.stopPrice()).empty();
+        var _ = request.maxSpend == 0 ? out.empty() : columns.amount(pair.quote(), request.maxSpend);
+        numberUnlessZero(options.expiresAt());
+        numberUnlessZero(options.validUntil());
+        out.text(options.selfTrade() == SelfTrade.CANCEL_TAKER ? "" : Words.of(options.selfTrade()));
+        numberUnlessZero(request.get(OrderField.WINDOW_MILLIS));
+        var _ = request.get(OrderField.BY_VALUE) == 0 ? out.empty() : columns.amount(pair.quote(), request.quantity);
+        (options.label().isEmpty() ? out.empty() : out.anyText(options.label())).endRow();
+    }
+
+    private void numberUnlessZero(long number) {
+        var _ = number == 0 ? out.empty() : out.number(number);
     }
 
     /** A row for each level that was asked for. The first of a side has what that side added to the locks. */
@@ -164,7 +189,8 @@ public final class HistoryRows implements OrderHistory.Listener {
         for (Side side : Side.values()) {
             for (int i = 0; i < asked.count(side); i++) {
                 onLevel(stamp, "quote", "", pair.id(), pairSeq, side, asked.price(side, i), asked.lots(side, i));
-                endWithMoney(pair.paidAsset(side), i == 0 ? Quotes.locked(quote, side) : 0);
+                money(pair.paidAsset(side), i == 0 ? Quotes.locked(quote, side) : 0);
+                endWithOptions(pair, quote);
             }
         }
     }
@@ -215,7 +241,8 @@ public final class HistoryRows implements OrderHistory.Listener {
         columns.priceAndQuantity(trade.pair, trade.price, trade.quantity).number(trade.tradeSeq);
         out.text(side == trade.takerSide ? "taker" : "maker");
         money(trade.receivedAsset(side), trade.fee(side));
-        columns.history(trade.timeMicros(stamp)).empty().endRow();
+        columns.history(trade.timeMicros(stamp)).empty().text(Boolean.toString(trade.inUncross));
+        out.empty(OPTION_COLUMNS).endRow();
     }
 
     private CsvOutput start(long stamp, String event, String reason, int pair, long pairSeq) {
@@ -225,12 +252,12 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     private void endWithMoney(int asset, long units) {
-        money(asset, units).empty(2).endRow();
+        money(asset, units).empty(3 + OPTION_COLUMNS).endRow();
     }
 
     private void endWithMoney(int asset, long units, Pair pair, long stopPrice) {
         money(asset, units).empty();
-        columns.price(pair.id(), stopPrice).endRow();
+        columns.price(pair.id(), stopPrice).empty(1 + OPTION_COLUMNS).endRow();
     }
 
     private CsvOutput money(int asset, long units) {

@@ -513,7 +513,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     public SiteStatus siteStatus() {
-        return lease.status(SiteStatus.Part.VOTES);
+        return standby != null ? standby.status() : lease.status(SiteStatus.Part.VOTES);
     }
 
     /** Whether the venue has left this site for its standby. */

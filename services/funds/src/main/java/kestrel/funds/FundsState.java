@@ -474,6 +474,7 @@ public final class FundsState {
                             lots,
                             fee,
                             0,
+                            false,
                             false));
         }
     }
@@ -493,6 +494,7 @@ public final class FundsState {
                 total,
                 filled,
                 filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
+        receipts.keepLabel(receipt, notes, noteOf(order));
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */

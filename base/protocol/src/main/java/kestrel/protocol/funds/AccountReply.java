@@ -57,6 +57,8 @@ public sealed interface AccountReply extends Reply {
             List<Fill> rows = new ArrayList<>(in.list(Fill::read));
             rows.replaceAll(row -> in.flag() ? row.asReversed() : row);
             FillsMark next = in.flag() ? FillsMark.read(in) : null;
+            // Gateways of 0.6.0 end here.
+            rows.replaceAll(row -> in.hasRemaining() && in.flag() ? row.asOfUncross() : row);
             return new Fills(callId, Appendix.read(List.copyOf(rows), Fill::withRebate, in), next);
         }
 
@@ -68,6 +70,7 @@ public sealed interface AccountReply extends Reply {
             if (next != null) {
                 next.write(out);
             }
+            rows.forEach(row -> out.flag(row.inUncross()));
             Appendix.write(rows, Fill::rebate, out);
         }
     }

@@ -14,6 +14,7 @@ import kestrel.protocol.ledger.LedgerTrade;
  * @param fee in units of the asset received
  * @param rebate in units of the asset paid
  * @param reversed whether an operator has undone the trade since
+ * @param inUncross whether an auction's uncross made the trade, so that both sides paid the maker's fee
  */
 public record Fill(
         long timeMicros,
@@ -26,8 +27,9 @@ public record Fill(
         long quantity,
         long fee,
         long rebate,
-        boolean reversed) {
-    /** Leaves out {@link #rebate} and {@link #reversed}, which came later than this layout. */
+        boolean reversed,
+        boolean inUncross) {
+    /** Leaves out {@link #rebate}, {@link #reversed} and {@link #inUncross}, which came later than this layout. */
     public void write(Encoder out) {
         out.varint(timeMicros).varint(clientOrderId).varint(pair).varint(tradeSeq);
         out.code(side).flag(maker).varint(price).varint(quantity).varint(fee);
@@ -45,6 +47,7 @@ public record Fill(
                 in.varint(),
                 in.varint(),
                 0,
+                false,
                 false);
     }
 
@@ -60,14 +63,19 @@ public record Fill(
                 trade.quantity,
                 trade.fee(side),
                 trade.rebate(side),
-                reversed);
+                reversed,
+                trade.inUncross);
     }
 
     public Fill withRebate(long units) {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, units, reversed);
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, units, reversed, inUncross);
     }
 
     public Fill asReversed() {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, true);
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, true, inUncross);
+    }
+
+    public Fill asOfUncross() {
+        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, reversed, true);
     }
 }

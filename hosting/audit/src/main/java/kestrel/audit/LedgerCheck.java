@@ -216,7 +216,9 @@ final class LedgerCheck {
         if ((knewOfStops || trade.totals.areKnown()) && oldest(listed, since, allows) == null) {
             found.add("was made while the pair was " + Words.of((fit == null ? listed : fit).terms.state()));
         }
-        if (knewOfStops && !trade.inUncross && operations.isFrozen(trade.takerAccount, since)) {
+        // An order that was open before the freeze can trade until its cancel comes: in an uncross, or as a stop.
+        boolean wasOpenEarlier = trade.inUncross || trade.takerWasStop;
+        if (knewOfStops && !wasOpenEarlier && operations.isFrozen(trade.takerAccount, since)) {
             found.add("was made by a frozen account");
         }
         return found;

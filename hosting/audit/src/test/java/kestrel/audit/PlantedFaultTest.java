@@ -75,6 +75,19 @@ class PlantedFaultTest {
     }
 
     @Test
+    void aStopThatWasOpenBeforeAFreezeMayTradeUntilItsCancelComes() {
+        Doctored evidence = ledger(log -> {
+            log.add(2, operations(log.get(1), new SetFrozen(2, true), new SetFrozen(4, true)));
+            log.stream()
+                    .filter(entry -> new Decoder().wrap(entry.payload()).count() < SHARDS)
+                    .forEach(entry -> rewrite(entry.payload(), true, trade -> trade.takerWasStop = true));
+        });
+
+        assertThat(Audit.run(evidence, Replay.Reach.OLDEST).violations())
+                .noneMatch(found -> found.endsWith("was made by a frozen account"));
+    }
+
+    @Test
     void withoutAFaultTheAuditPassesFromEitherEnd() {
         for (Replay.Reach reach : Replay.Reach.values()) {
             AuditReport report = Audit.run(new Doctored(cluster), reach);

@@ -68,6 +68,7 @@ public final class LedgerReader {
         }
         trade.makerIsLevel = (levels & LedgerWriter.MAKER_IS_LEVEL) != 0;
         trade.takerIsLevel = (levels & LedgerWriter.TAKER_IS_LEVEL) != 0;
+        trade.takerWasStop = (levels & LedgerWriter.TAKER_WAS_STOP) != 0;
         int prefix = 0;
         if ((firstByte & ((1 << LedgerWriter.TOTALS_SHIFT) - 1)) == LedgerWriter.TOTALS) {
             prefix = firstByte;

@@ -51,6 +51,8 @@ public final class LedgerTrade {
     public Side takerSide = Side.BUY;
     public TimeInForce takerTif = TimeInForce.GTC;
     public boolean takerMarket;
+    /** Whether the taker had waited as a stop, and so was accepted at some earlier time. */
+    public boolean takerWasStop;
     /** A limit order's price in ticks, or the units that a market order locked. */
     public long takerLimit;
 
@@ -101,6 +103,7 @@ public final class LedgerTrade {
         takerSide = taker.side;
         takerTif = taker.tif;
         takerMarket = taker.market;
+        takerWasStop = taker.isTriggered();
         takerLimit = taker.market ? taker.locked : taker.price;
         takerTotal = taker.quantity;
         takerFee = trade.takerFee;

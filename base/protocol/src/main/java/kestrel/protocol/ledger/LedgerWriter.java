@@ -14,7 +14,7 @@ import kestrel.protocol.operate.Operated;
  * <p>A trade's first byte holds, from the low bit: the kind (2 bits), whether the request is that of the trade before,
  * maker post-only, taker sells, taker is a market order, and the taker's time in force (2). That leaves no room, so a trade with
  * {@link kestrel.protocol.TradeTotals} has their flags in a byte before it, which also marks a trade of an uncross.
- * A trade with a quote's level, or with a fee class's rates, has one more byte before that.
+ * A trade with a quote's level, a stop or a fee class's rates has one more byte before that.
  */
 public final class LedgerWriter {
     static final int KIND_MASK = 3;
@@ -31,6 +31,7 @@ public final class LedgerWriter {
     static final int MAKER_IS_LEVEL = 1 << 4;
     static final int TAKER_IS_LEVEL = 1 << 5;
     static final int HAS_RATES = 1 << 6;
+    static final int TAKER_WAS_STOP = 1 << 7;
     private static final int NO_PAIR = -1;
 
     private final TransferCodec transfers = new TransferCodec();
@@ -63,10 +64,11 @@ public final class LedgerWriter {
                 && trade.pairSeq == lastPairSeq
                 && trade.tradeSeq == lastTradeSeq + 1;
         boolean hasRates = (trade.makerRates | trade.takerRates) != FeeRates.OF_PAIR;
-        if (trade.makerIsLevel || trade.takerIsLevel || hasRates) {
+        if (trade.makerIsLevel || trade.takerIsLevel || trade.takerWasStop || hasRates) {
             start(LEVELS
                     | (trade.makerIsLevel ? MAKER_IS_LEVEL : 0)
                     | (trade.takerIsLevel ? TAKER_IS_LEVEL : 0)
+                    | (trade.takerWasStop ? TAKER_WAS_STOP : 0)
                     | (hasRates ? HAS_RATES : 0));
         }
         int totalsFlags = trade.totals.flags(trade.quantity);

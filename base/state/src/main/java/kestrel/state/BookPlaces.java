@@ -9,6 +9,9 @@ package kestrel.state;
 public record BookPlaces(long orders, long notes) {
     public static final BookPlaces NONE = new BookPlaces(0, 0);
 
+    /** A stop counts as so many orders. Its own tables then need only a few bytes of each place, whatever comes to use them. */
+    public static final int OF_STOP = 16;
+
     public BookPlaces dividedBy(int parts) {
         return new BookPlaces(orders / parts, notes / parts);
     }

@@ -54,6 +54,7 @@ final class Matcher {
     private final Quoting quoting;
     private final MakerProtection protection;
     private final StopOrders stops;
+    private final VainVisits vainVisits;
     private final PlaceNames publicIds;
     private final RestingOrder targets;
     private final RestingOrder makers;
@@ -97,6 +98,7 @@ final class Matcher {
             Quoting quoting,
             MakerProtection protection,
             StopOrders stops,
+            VainVisits vainVisits,
             PlaceNames publicIds,
             PriceLimits limits,
             Breakers breakers,
@@ -121,6 +123,7 @@ final class Matcher {
         this.quoting = quoting;
         this.protection = protection;
         this.stops = stops;
+        this.vainVisits = vainVisits;
         this.publicIds = publicIds;
     }
 
@@ -444,7 +447,7 @@ final class Matcher {
             }
             boolean own = maker.isOf(request.account, firm);
             if (!countMaker(own) || (watchesExpiries && extras.isDue(books, front, nowMicros))) {
-                endAtWorkLimit(request);
+                endAtWorkLimit(request, whyWorkStopped());
                 return;
             }
             budget.spend(WorkBudget.MAKER);
@@ -491,7 +494,7 @@ final class Matcher {
         }
         for (int own; (own = books.ownFront(request.account, firm, pair.id(), opposite, limit)) != NONE; ) {
             if (!countMaker(true) || extras.isDue(books, own, nowMicros)) {
-                endAtWorkLimit(request);
+                endAtWorkLimit(request, whyWorkStopped());
                 return;
             }
             budget.spend(WorkBudget.MAKER);
@@ -519,9 +522,9 @@ final class Matcher {
         endOrder(request, Outcome.EXPIRED);
     }
 
-    private void endAtWorkLimit(Request request) {
+    private void endAtWorkLimit(Request request, Detail why) {
         if (rules.explainWorkLimits()) {
-            results.detail(whyWorkStopped());
+            results.detail(why);
         }
         endOrder(request, Outcome.WORK_LIMIT);
     }
@@ -654,7 +657,8 @@ final class Matcher {
     }
 
     private void fillOrKill(Pair pair, Request request) {
-        Outcome outcome = foresee(pair, request);
+        int mostVisits = request.isTriggered() ? vainVisits.allowed(nowMicros) : Integer.MAX_VALUE;
+        Outcome outcome = foresee(pair, request, mostVisits);
         if (outcome == Outcome.FILLED) {
             match(pair, request);
             return;
@@ -662,15 +666,18 @@ final class Matcher {
         if (budget.isChargeable(trades + ownOrders)) {
             results.visitedInVain(trades + ownOrders);
         }
+        if (request.isTriggered()) {
+            vainVisits.count(trades + ownOrders, nowMicros);
+        }
         if (outcome == Outcome.WORK_LIMIT) {
-            endAtWorkLimit(request);
+            endAtWorkLimit(request, trades + ownOrders == mostVisits ? Detail.TRADES : whyWorkStopped());
         } else {
             endOrder(request, outcome);
         }
     }
 
     /** Unless the account's own orders are passed over, only what is ahead of them counts. */
-    private Outcome foresee(Pair pair, Request fok) {
+    private Outcome foresee(Pair pair, Request fok, int mostVisits) {
         Side side = fok.side;
         long furthest = limits.collar(pair, side);
         furthest = PriceLimits.isBeyond(side, fok.price, furthest) ? furthest : fok.price;
@@ -689,7 +696,7 @@ final class Matcher {
                 break;
             }
             firstPrice = firstPrice != 0 || own ? firstPrice : books.price(maker);
-            if (mayExpireFirst(maker) || !countMaker(own)) {
+            if (trades + ownOrders == mostVisits || mayExpireFirst(maker) || !countMaker(own)) {
                 return Outcome.WORK_LIMIT;
             }
             missing -= own ? 0 : books.open(maker);

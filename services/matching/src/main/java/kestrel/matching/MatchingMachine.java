@@ -98,6 +98,7 @@ public final class MatchingMachine implements DerivedMachine {
                 quoting,
                 protection,
                 stops,
+                new VainVisits(latest),
                 publicIds,
                 limits,
                 breakers,
@@ -371,8 +372,8 @@ public final class MatchingMachine implements DerivedMachine {
     @Override
     public BookUse orderPlaces() {
         return new BookUse(
-                new BookPlaces(books.places() + waiting.places(), extras.places()),
-                new BookPlaces(openOrders(), extras.size()));
+                new BookPlaces(Math.max(books.places(), (long) BookPlaces.OF_STOP * waiting.places()), extras.places()),
+                new BookPlaces(books.size() + (long) BookPlaces.OF_STOP * waiting.size(), extras.size()));
     }
 
     Books books() {

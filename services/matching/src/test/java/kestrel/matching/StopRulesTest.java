@@ -25,6 +25,27 @@ class StopRulesTest {
     private long lastId = 100;
 
     @Test
+    void fokStopsThatFailGetOnlyAShareOfTheTime() {
+        int asks = 4000;
+        int searches = VainVisits.AT_ONCE / asks;
+        for (int i = 0; i < asks; i++) {
+            desk.limit(1, SELL, 1, 200);
+        }
+        desk.limit(1, SELL, 5000, 300);
+        for (int i = 0; i < searches; i++) {
+            assertThat(enterFok(asks + 1)).contains(" not_fillable");
+        }
+
+        assertThat(enterFok(asks + 1)).contains(" work_limit by trades");
+        assertThat(enterFok(VainVisits.ALWAYS_ALLOWED)).endsWith(" filled");
+        assertThat(desk.limit(2, BUY, asks, 200, TimeInForce.FOK).getLast())
+                .as("funds paces this one")
+                .contains(" not_fillable");
+        desk.at(1000 + asks / VainVisits.PER_MICRO);
+        assertThat(enterFok(1000)).endsWith(" filled");
+    }
+
+    @Test
     void aStopWaitsUnseenUntilATradeReachesIt() {
         assertThat(stopLimit(SELL, 2, 99, 98)).containsExactly("#101 waits 2");
         assertThat(desk.limit(1, BUY, 1, 100)).containsExactly("#1 rests 1");
@@ -197,6 +218,14 @@ class StopRulesTest {
     private List<String> stopMarket(Side side, long lots, long stopPrice, long maxSpend) {
         Request order = new Request().market(9, ++lastId, Desk.PAIR, side, lots, maxSpend);
         return desk.send(order.withStop(stopPrice), side == BUY ? maxSpend : lots);
+    }
+
+    /** Places a stop that buys at up to 200, triggers it, and returns its last event. */
+    private String enterFok(long lots) {
+        tradeAt(99);
+        Request fok = new Request().limit(9, ++lastId, Desk.PAIR, BUY, TimeInForce.FOK, 200, lots);
+        desk.send(fok.withStop(100), PAIR.paid(BUY, 200, lots));
+        return tradeAt(100).getLast();
     }
 
     private List<String> moveStop(long target, long stopPrice, long price) {

@@ -82,7 +82,9 @@ public final class OrderHistory {
 
     private final long account;
     private final long order;
-    private final @Nullable Pair pair;
+    /** Empty for all pairs. A pair has an id for each of its listings. */
+    private final Set<Integer> pairIds = new HashSet<>();
+
     private final List<Piece> pieces = new ArrayList<>();
     private final Set<TradeId> trades = new HashSet<>();
 
@@ -97,10 +99,9 @@ public final class OrderHistory {
 
     private boolean lacksResults;
 
-    private OrderHistory(long account, long order, @Nullable Pair pair) {
+    private OrderHistory(long account, long order) {
         this.account = account;
         this.order = order;
-        this.pair = pair;
         search = Search.of(Search.Topic.ORDER, account, order);
     }
 
@@ -111,7 +112,10 @@ public final class OrderHistory {
      */
     public static OrderHistory find(
             History.Moment now, long account, long order, @Nullable Pair pair, UnaryOperator<Search> period) {
-        OrderHistory history = new OrderHistory(account, order, pair);
+        OrderHistory history = new OrderHistory(account, order);
+        if (pair != null) {
+            now.listing().listingsOf(pair).forEach(listed -> history.pairIds.add(listed.id()));
+        }
         Search search = history.search;
         now.readLedger(search, history::addTrades);
         Set<Integer> shards = new TreeSet<>();
@@ -341,6 +345,6 @@ public final class OrderHistory {
     }
 
     private boolean isWanted(int id) {
-        return pair == null || pair.id() == id;
+        return pairIds.isEmpty() || pairIds.contains(id);
     }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * many requests as had been sent to it. Those counts are replicated, so they hold across a failover. With several
  * partitions, another's order may trade with ours, and the shard's watermark must have reached the batch's stamp in the order log.
  *
- * <p>No wait for an account ends while funds has only a part of the results of one of its requests.
+ * <p>No wait for an account ends while funds has only a part of the results of one of its requests, or of the
+ * cascade that one began.
  */
 public final class Barriers {
     private final FundsState state;
@@ -25,6 +26,8 @@ public final class Barriers {
     private long[] watermarks = {};
     /** For each shard whose last entry cut a request short, that request's account. */
     private final Long2LongHashMap midRequest = new Long2LongHashMap(-1);
+    /** For each shard amid a cascade, the account whose request began it. That request counts as unanswered until the end. */
+    private final Long2LongHashMap midCascade = new Long2LongHashMap(-1);
 
     private final BitSet stakesInBalances = new BitSet();
     private long openBatch;
@@ -83,19 +86,30 @@ public final class Barriers {
     /** Follows a shard's entry. The account is that of the request that the entry cut short, or zero. */
     void onEntry(int shard, long stamp, long cutShortAccount) {
         onWatermark(shard, stamp);
-        if (cutShortAccount != 0) {
-            midRequest.put(shard, cutShortAccount);
-        } else if (!midRequest.isEmpty()) {
-            midRequest.remove(shard);
+        note(midRequest, shard, cutShortAccount);
+    }
+
+    /** The account is zero at the cascade's end. */
+    void onCascade(int shard, long account) {
+        note(midCascade, shard, account);
+    }
+
+    private static void note(Long2LongHashMap accounts, int shard, long account) {
+        if (account != 0) {
+            accounts.put(shard, account);
+        } else if (!accounts.isEmpty()) {
+            accounts.remove(shard);
         }
     }
 
     public boolean isMidRequest(long account) {
-        return !midRequest.isEmpty() && midRequest.containsValue(account);
+        return (!midRequest.isEmpty() && midRequest.containsValue(account))
+                || (!midCascade.isEmpty() && midCascade.containsValue(account));
     }
 
     public boolean isMidRequestOf(Caller caller) {
-        return midRequest.values().stream().anyMatch(caller::covers);
+        return midRequest.values().stream().anyMatch(caller::covers)
+                || midCascade.values().stream().anyMatch(caller::covers);
     }
 
     void onSeal(long stamp) {

@@ -40,6 +40,8 @@ final class Effect {
         VISITS,
         /** The stamp as the id, own requests as the subject, trades as units, and the account that was cut short or zero. */
         RESULTS_END,
+        /** The account whose request's cascade begins, or zero as that ends. */
+        CASCADE,
         /** A pair, the ordinal of its phase as the id, and the end of its pause as units. */
         PHASE,
         /** The shard needs a later stamp to go on. */

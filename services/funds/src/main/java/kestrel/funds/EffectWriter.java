@@ -175,7 +175,9 @@ final class EffectWriter implements FeedbackReducer {
     /** Returns by how many it changes the count of answered requests. */
     private int onPrompt() {
         if (results.cascade != null) {
-            return results.cascade.isEnd() ? count(results.cascade.account()) : uncount();
+            long account = results.cascade.account();
+            write(Kind.CASCADE, 0, results.cascade.isEnd() ? 0 : account, 0, 0);
+            return results.cascade.isEnd() ? count(account) : uncount();
         }
         return results.valueLimit == null ? count(Listing.FEE_ACCOUNT) : onAnswered(results.valueLimit);
     }

@@ -97,6 +97,7 @@ final class Feedback {
                     REBATE,
                     VISITS,
                     RESULTS_END,
+                    CASCADE,
                     PHASE,
                     RESUME,
                     LEDGER_END,
@@ -129,6 +130,7 @@ final class Feedback {
                 recorder.applyResults(effect.lane(), effect.id(), effect.subject(), (int) effect.units());
                 barriers.onEntry(effect.lane(), effect.id(), effect.account());
             }
+            case CASCADE -> barriers.onCascade(effect.lane(), effect.account());
             case PHASE -> prompts.onPhase(effect.subject(), Phase.values()[(int) effect.id()], effect.units());
             case RESUME -> recorder.resume(effect.lane());
             case POSTING -> recorder.post(effect.lane(), balance(), effect.units());

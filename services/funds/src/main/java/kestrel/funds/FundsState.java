@@ -119,6 +119,7 @@ public final class FundsState {
     private int[] orderCounts = {};
 
     private int[] noteCounts = {};
+    private int places;
 
     /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
     private int actsFor;
@@ -193,14 +194,14 @@ public final class FundsState {
     }
 
     /** The id under which a pair goes on. What names no listed pair is returned as it is. */
-    public int latestIdOf(int pair) {
+    int latestIdOf(int pair) {
         return isListed(pair) && pairs[pair].state().hasEnded()
                 ? listingsOf(pair).getLast().id()
                 : pair;
     }
 
     /** Likewise, its first id. */
-    int originOf(int pair) {
+    public int originOf(int pair) {
         return isListed(pair) ? pairs[pair].origin() : pair;
     }
 
@@ -253,7 +254,7 @@ public final class FundsState {
 
     /** The open orders as the venue's capacity counts them: see {@link Orders#places}. */
     int places() {
-        return orders.size() + quotes.ladders.size() * (Ladders.PLACES - 1);
+        return places;
     }
 
     /** As {@link #places}, of one shard. Those in flight are included. */
@@ -268,6 +269,10 @@ public final class FundsState {
 
     public @Nullable Receipt receiptOfQuote(long account, long clientOrderId, int pair) {
         return quotes.receipt(account, clientOrderId, pair);
+    }
+
+    public @Nullable Receipt receiptOfPull(long account, long clientOrderId, int pair) {
+        return quotes.receiptOfPull(account, clientOrderId, pair);
     }
 
     public long lastQuoteNumber(long account, int pair) {
@@ -306,7 +311,7 @@ public final class FundsState {
             noteCounts = new int[listing.shards()];
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
-                    orderCounts[pairOf(order).shard()] += orders.places(order);
+                    countPlaces(pairOf(order).shard(), orders.places(order));
                     noteCounts[pairOf(order).shard()] += orders.hasNote(order) ? 1 : 0;
                     shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
@@ -399,7 +404,7 @@ public final class FundsState {
         int shard = pair(request.pair).shard();
         int order = orders.add(
                 request, balance, stakes.addOrder(request.account, balance, shard), ticket, keyNumberOf(request));
-        orderCounts[shard] += request.clientOrderId < 0 ? Ladders.PLACES : 1;
+        countPlaces(shard, orders.places(order));
         return order;
     }
 
@@ -544,7 +549,7 @@ public final class FundsState {
         boolean replaced = orders.hasHadReplace(order);
         boolean isLadder = orders.isLadder(order);
         int shard = pairOf(order).shard();
-        orderCounts[shard] -= orders.places(order);
+        countPlaces(shard, -orders.places(order));
         balances.release(balance, released);
         shares.onEnded(order, shard, noted);
         if (noted) {
@@ -723,6 +728,11 @@ public final class FundsState {
                 expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
             }
         }
+    }
+
+    private void countPlaces(int shard, int count) {
+        orderCounts[shard] += count;
+        places += count;
     }
 
     private int noteOf(int order) {

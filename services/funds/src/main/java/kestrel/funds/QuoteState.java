@@ -23,6 +23,7 @@ import kestrel.protocol.ValueLimit;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
+import kestrel.funds.tables.Receipts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuoteState {
     private static final Side[] SIDES = Side.values();
+
+    private interface ReceiptSearch {
+        @Nullable
+        Receipt find(Receipts receipts, long account, long clientOrderId, int pair);
+    }
 
     final Quoters quoters;
     final Ladders ladders;
@@ -80,21 +86,32 @@ final class QuoteState {
         return quoters.lastNumber(quoters.find(account, pair));
     }
 
-    /** The quote may have come before its pair was listed, or relisted. */
+    /** The quote may have come before its pair was listed, or under any other of its listings. */
     @Nullable
     Receipt receipt(long account, long clientOrderId, int pair) {
-        Receipt receipt = state.receipts.lookUpQuote(account, clientOrderId, pair);
-        if (state.isListed(pair) && state.pair(pair).hasPredecessor()) {
-            for (Pair earlier : state.listingsOf(pair)) {
-                receipt = receipt != null ? receipt : state.receipts.lookUpQuote(account, clientOrderId, earlier.id());
+        return receipt(account, clientOrderId, pair, Receipts::lookUpQuote);
+    }
+
+    /** The same for a pull that is {@link Quotes#APART_FROM_REJECTED}. */
+    @Nullable
+    Receipt receiptOfPull(long account, long clientOrderId, int pair) {
+        return receipt(account, clientOrderId, pair, Receipts::lookUpPull);
+    }
+
+    private @Nullable Receipt receipt(long account, long clientOrderId, int pair, ReceiptSearch search) {
+        Receipt receipt = search.find(state.receipts, account, clientOrderId, pair);
+        if (receipt != null || !state.isListed(pair)) {
+            return receipt;
+        }
+        Pair named = state.pair(pair);
+        if (named.hasPredecessor() || named.state().hasEnded()) {
+            for (Pair other : state.listingsOf(pair)) {
+                receipt = receipt != null ? receipt : search.find(state.receipts, account, clientOrderId, other.id());
             }
         }
-        return receipt == null && state.isListed(pair)
-                ? state.receipts.lookUpQuote(
-                        account,
-                        clientOrderId,
-                        UnlistedPair.code(state.pair(pair).name()))
-                : receipt;
+        return receipt != null
+                ? receipt
+                : search.find(state.receipts, account, clientOrderId, UnlistedPair.code(named.name()));
     }
 
     int ladderOf(int standIn) {

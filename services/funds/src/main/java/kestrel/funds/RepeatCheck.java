@@ -132,18 +132,7 @@ final class RepeatCheck {
             return receipts.lookUp(request.account, request.clientOrderId);
         }
         Receipt first = firstOnPair(request);
-        return first != null && isPullAfter(first, request) ? pullOf(request) : first;
-    }
-
-    /** Its pair may have been relisted since it was first sent. */
-    private @Nullable Receipt pullOf(Request pull) {
-        Receipt found = receipts.lookUpPull(pull.account, pull.clientOrderId, pull.pair);
-        if (state.isListed(pull.pair)) {
-            for (Pair listing : state.listingsOf(pull.pair)) {
-                found = found != null ? found : receipts.lookUpPull(pull.account, pull.clientOrderId, listing.id());
-            }
-        }
-        return found;
+        return first != null && isPullAfter(first, request) ? state.receiptOfPull(request.account, request.clientOrderId, request.pair) : first;
     }
 
     private @Nullable Receipt firstOnPair(Request quote) {

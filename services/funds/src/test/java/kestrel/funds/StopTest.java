@@ -13,6 +13,9 @@ import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
+import kestrel.protocol.funds.OpenOrder;
 import org.junit.jupiter.api.Test;
 
 /** What funds does for stops. The shard's rules have tests of their own. */
@@ -23,6 +26,27 @@ class StopTest extends Story {
     StopTest() {
         super(Limits.DEFAULT);
         transfer("more", new Row(ANN, USD, 2 * STOPS), new Row(BOB, BTC, 2 * STOPS));
+    }
+
+    @Test
+    void aListOfOrdersNeverLacksOneThatRestedBeforeItsCursorAndBeganACascade() {
+        answers(sell(1, BTC_USD, 2, 1));
+        for (int id = 2; id <= STOPS; id++) {
+            client.send(sell(id, BTC_USD, 3, 1).withStop(2));
+        }
+        answers(buy(1, BTC_USD, 1, 1));
+        client.ask(new AccountCall.ReadOrders(1, ANN, Request.ALL_PAIRS));
+        List<OpenOrder> listed = new ArrayList<>();
+        client.onReply = reply -> listed.addAll(((AccountReply.OrdersPart) reply).rows());
+
+        // The read's barrier lies before the bid, and funds gets the results of both at once.
+        client.send(sell(STOPS + 1, BTC_USD, 9, 1));
+        client.call(new AccountCall.ReadOrders(2, ANN, Request.ALL_PAIRS));
+        venue.turn(0);
+        client.send(buy(2, BTC_USD, 2, 5));
+        venue.run();
+
+        assertThat(listed).extracting(OpenOrder::clientOrderId).containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test

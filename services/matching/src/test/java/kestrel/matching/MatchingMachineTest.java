@@ -151,7 +151,7 @@ class MatchingMachineTest {
         Set<Outcome> expected = EnumSet.range(Outcome.FILLED, Outcome.BAD_PRICE);
         expected.remove(Outcome.WORK_LIMIT);
         expected.add(Outcome.STALE);
-        expected.addAll(Set.of(Outcome.PAIR_DELISTED, Outcome.PAIR_RELISTED));
+        expected.addAll(EnumSet.range(Outcome.WOULD_TRIGGER, Outcome.PAIR_RELISTED));
         assertThat(seen).containsExactlyElementsOf(expected);
     }
 

@@ -41,9 +41,9 @@ public record RelistPair(int pair, long lotUnits, long tickLotUnits) implements 
                 maxLots > 0 || guards.maxLots() == 0,
                 "one lot would be above the pair's largest quantity; raise that first, with kestrel pair protect");
         next = next.withProtection(
-                        new Protection(guards.collarBps(), guards.minValueUnits(), maxLots, guards.breaker()))
-                .withState(SetHalted.chosenState(venue.listing(), old));
-        return new ListPair(next).applyTo(new DelistPair(pair).applyTo(venue));
+                new Protection(guards.collarBps(), guards.minValueUnits(), maxLots, guards.breaker()));
+        Venue relisted = new ListPair(next).applyTo(new DelistPair(pair).applyTo(venue));
+        return relisted.withListing(SetHalted.handOver(venue.listing(), old, relisted.listing()));
     }
 
     @Override

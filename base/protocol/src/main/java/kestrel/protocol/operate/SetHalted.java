@@ -41,13 +41,13 @@ public record SetHalted(boolean halted) implements Operation {
         return listing.isHalted() ? suspend(listing, listing.pairs().get(pair)) : listing;
     }
 
-    /** The state that the pair has or, if the venue's halt has taken that, will get back. */
-    static PairState chosenState(Listing listing, Pair pair) {
-        return listing.standing().suspended().stream()
-                .filter(one -> one.pair() == pair.id())
-                .map(Suspended::state)
-                .findFirst()
-                .orElse(pair.state());
+    /** Gives the last pair of {@code after} the state of an earlier one, and whatever state that would have got back. */
+    static Listing handOver(Listing before, Pair earlier, Listing after) {
+        Pair next = after.pairs().getLast().withState(earlier.state());
+        List<Suspended> suspended = before.standing().suspended().stream()
+                .map(one -> one.pair() == earlier.id() ? new Suspended(next.id(), one.state()) : one)
+                .toList();
+        return after.with(next).with(after.standing().withHalt(after.isHalted(), suspended));
     }
 
     /** Opening the venue will leave this pair as it is, since an operator has chosen its state. */

@@ -65,7 +65,7 @@ public final class AccountCalls {
                 reads.startLong(
                         caller,
                         call.callId(),
-                        barriers.current().waitToRead(read.account(), state.latestIdOf(read.pair())),
+                        barriers.current().waitToRead(read.account(), read.pair()),
                         () -> finder.isReady(read.account()),
                         new OrdersAnswer(caller, throttle, read));
             case AccountCall.ReadLastQuote(long callId, long account, int pair) ->
@@ -132,7 +132,7 @@ public final class AccountCalls {
                 if (obstacle != null) {
                     return new Reply.Failed(read.callId(), obstacle);
                 }
-                orders = finder.startReading(read.account(), state.latestIdOf(read.pair()));
+                orders = finder.startReading(read.account(), read.pair());
                 throttle.chargeRows(Throttle.Kind.CALL, orders.mostRows());
                 cursor = context.resultsCursor();
             } else if (!finder.follows(orders)) {
@@ -162,7 +162,7 @@ public final class AccountCalls {
         }
 
         private @Nullable Reason whyNot() {
-            if (finder.count(read.account(), state.latestIdOf(read.pair())) > AccountCall.ReadOrders.MAX_ROWS) {
+            if (finder.count(read.account(), read.pair()) > AccountCall.ReadOrders.MAX_ROWS) {
                 return Reason.TOO_MANY_ORDERS;
             }
             // The cursor would lie among the events of an order that is in no list.

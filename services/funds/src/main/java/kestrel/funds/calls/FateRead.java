@@ -111,7 +111,7 @@ final class FateRead implements ReadQueues.Answer {
         if (first != null && (read.origin() == 0 || first.hasOrigin(read.origin()))) {
             return first.fate();
         }
-        Receipt pull = state.receipts.lookUpPull(read.account(), read.clientOrderId(), read.quotePair());
+        Receipt pull = state.receiptOfPull(read.account(), read.clientOrderId(), read.quotePair());
         return pull != null && pull.hasOrigin(read.origin()) ? pull.fate() : Fate.UNKNOWN;
     }
 }

@@ -11,6 +11,7 @@ import kestrel.funds.calls.OrderChains.Chain;
 import kestrel.protocol.Request;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import kestrel.funds.tables.Ladders;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -26,7 +27,9 @@ public final class OrderFinder {
     private static final long KEEP_NANOS = 300 * TIDY_NANOS;
 
     private static final class Index {
+        /** By the pair's first id, since the orders of its earlier listing stand until their shard has ended them. */
         final Int2ObjectHashMap<Chain> byPair = new Int2ObjectHashMap<>();
+
         final List<OrdersAtAMoment> readings = new ArrayList<>(0);
 
         /** Orders from before the index that the sweep has not reached. */
@@ -87,7 +90,8 @@ public final class OrderFinder {
     OrdersAtAMoment startReading(long account, int pair) {
         IntArrayList slots = new IntArrayList(count(account, pair), NONE);
         forEachWhile(account, pair, order -> {
-            for (int row = 0; row < state.orders.places(order); row++) {
+            int mostRows = state.orders.isLadder(order) ? Ladders.PLACES : 1;
+            for (int row = 0; row < mostRows; row++) {
                 slots.addInt(row == 0 ? order : NONE);
             }
             return true;
@@ -139,10 +143,10 @@ public final class OrderFinder {
             found(index);
             return;
         }
-        Chain chain = index.byPair.get(state.orders.pair(order));
+        Chain chain = index.byPair.get(originOf(order));
         chain.remove(order);
         if (chain.size() == 0) {
-            index.byPair.remove(state.orders.pair(order));
+            index.byPair.remove(originOf(order));
         }
     }
 
@@ -201,7 +205,7 @@ public final class OrderFinder {
         if (pair == Request.ALL_PAIRS) {
             return new ArrayList<>(index.byPair.values());
         }
-        Chain orders = index.byPair.get(pair);
+        Chain orders = index.byPair.get(state.originOf(pair));
         return orders == null ? List.of() : List.of(orders);
     }
 
@@ -209,10 +213,14 @@ public final class OrderFinder {
         boolean isNew = !chains.contains(order);
         if (isNew) {
             index.byPair
-                    .computeIfAbsent(state.orders.pair(order), _ -> chains.new Chain())
+                    .computeIfAbsent(originOf(order), _ -> chains.new Chain())
                     .add(order);
         }
         return isNew;
+    }
+
+    private int originOf(int order) {
+        return state.originOf(state.orders.pair(order));
     }
 
     private void found(Index index) {

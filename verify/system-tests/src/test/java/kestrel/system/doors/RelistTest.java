@@ -55,7 +55,10 @@ class RelistTest extends OperatorStory {
         assertThat(succeed("trades"))
                 .containsPattern(pair + ",1,.*,10.01,1.001,")
                 .containsPattern(pair + ",2,.*,10.5,0.3,");
-        assertThat(succeed("history --account " + ann + " --order " + first)).contains("10.01,2.002", "pair_relisted");
+        for (String ofPair : new String[] {"", " --pair " + pair}) {
+            assertThat(succeed("history --account " + ann + " --order " + first + ofPair))
+                    .contains("10.01,2.002", "pair_relisted");
+        }
         assertThat(web.get("/v1/orders/closed?account=" + ann + "&pair=" + pair)
                         .body()
                         .toString())

@@ -16,3 +16,6 @@ A twin that already cannot hold its book needs more heap once, in `jvm/NAME.opti
 both twins alike, where the old heap only refuses orders. A machine of 8 GiB would gain nothing either.
 
 **Test.** `BookBytesTest`, which holds the figure against a real shard's memory.
+
+**Since 0.7.0** an order counts as 412 bytes, and a new process may have 15 GiB. Public ids, fee classes and firms add 56. Stops have tables of their own, whose free rows no resting order can use.
+So a stop counts as 16 orders, and each order carries a sixteenth of a stop's 448 bytes. A third kind of place would have been exact, but needs its own shares and a new message between processes.

@@ -25,7 +25,8 @@ class OneStopUpgradeTest {
     @Test
     void severalPartitionsAreUpgradedOnlyOnceEveryEarlierProcessHasStopped(@TempDir Path path)
             throws IOException, InterruptedException {
-        ClusterFolder.create(path, new ClusterPlan(Layout.SMALL), ClusterFolderTest.LISTING).createRunFolder();
+        ClusterFolder.create(path, new ClusterPlan(Layout.SMALL), ClusterFolderTest.LISTING)
+                .createRunFolder();
         Path file = path.resolve("cluster.toml");
         String upgraded = Files.readString(file);
         String released = upgraded.replace("version = " + FolderVersion.CURRENT, "version = 4");

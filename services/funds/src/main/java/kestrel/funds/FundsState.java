@@ -16,7 +16,6 @@ import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.Freezes;
 import kestrel.funds.tables.Inheritance;
 import kestrel.funds.tables.KeyNumbers;
-import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Lanes;
 import kestrel.funds.tables.Orders;
 import kestrel.funds.tables.PairPhases;

@@ -44,9 +44,10 @@ public record Limits(
 
     /**
      * The most in a shard. Beside the order's 80 and a price level's 80, that is what can come later and cannot be refused: 32 in an
-     * auction's index and 56 for its account there, 64 for a part fill, and 16 if its slot goes to a quote's level.
+     * auction's index and 56 for its account there, 64 for a part fill, and 16 if its slot goes to a quote's level. Its public id
+     * takes 8, a fee class and a firm 16, and a firm's index 32. The last 28 are its part of a stop's 448: see {@link kestrel.state.BookPlaces#OF_STOP}.
      */
-    static final int RESTING_ORDER_BYTES = 328;
+    static final int RESTING_ORDER_BYTES = 412;
 
     /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
     static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;

@@ -5,6 +5,7 @@ import static kestrel.state.RecordTable.NONE;
 import kestrel.funds.tables.Ladders;
 import kestrel.funds.tables.Quoters;
 import kestrel.funds.tables.Receipt;
+import kestrel.funds.tables.Receipts;
 import kestrel.funds.tables.ValueLimits;
 import kestrel.protocol.Action;
 import kestrel.protocol.Ladder;
@@ -23,7 +24,6 @@ import kestrel.protocol.ValueLimit;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
-import kestrel.funds.tables.Receipts;
 import org.jspecify.annotations.Nullable;
 
 /**

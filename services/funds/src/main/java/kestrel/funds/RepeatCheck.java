@@ -9,7 +9,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.History;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
-import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -132,7 +131,9 @@ final class RepeatCheck {
             return receipts.lookUp(request.account, request.clientOrderId);
         }
         Receipt first = firstOnPair(request);
-        return first != null && isPullAfter(first, request) ? state.receiptOfPull(request.account, request.clientOrderId, request.pair) : first;
+        return first != null && isPullAfter(first, request)
+                ? state.receiptOfPull(request.account, request.clientOrderId, request.pair)
+                : first;
     }
 
     private @Nullable Receipt firstOnPair(Request quote) {

@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.operate.SetAccounts;
 import kestrel.protocol.operate.SetPairState;
+import kestrel.state.BookPlaces;
 import org.junit.jupiter.api.Test;
 
 /** Holds what funds counts for a book against what a real shard takes. */
@@ -24,8 +27,8 @@ class BookBytesTest {
     private static final int AT_ONCE = 500;
     private static final long FIRST_SELLER = 10;
     private static final long TICKS_APART = 2000;
-    /** A shard's pages of levels are few, and come out of the heap's spare part. */
-    private static final long PAGES_BYTES = 2 << 20;
+    /** A shard's pages of levels, and the unused end of each table's last chunk, are little and come out of the heap's spare part. */
+    private static final long FIXED_BYTES = 4 << 20;
 
     // No Story, whose check of so many balances would take minutes.
     private final FakeVenue venue = new FakeVenue(1, Limits.DEFAULT);
@@ -35,6 +38,8 @@ class BookBytesTest {
     void anAuctionOfPartlyFilledOrdersWithTheirOwnAccountsAndPricesTakesNoMoreThanIsCounted() {
         long empty = venue.shardMemories.getFirst().bytes();
         transfer("buyer", new Row(ANN, USD, 1L << 50));
+        client.ask(new Call.Operate(1, 2, new SetAccounts(FIRST_SELLER, FIRST_SELLER + ORDERS, "", "sellers")));
+        placeAndCancelStops();
         for (long first = FIRST_SELLER; first < FIRST_SELLER + ORDERS; first += AT_ONCE) {
             transfer(
                     "sellers" + first,
@@ -54,7 +59,19 @@ class BookBytesTest {
 
         assertThat(venue.groups.getFirst().machine().state().places()).isEqualTo(ORDERS + 1);
         long counted = BookRoom.bytes(ORDERS + 1, 0);
-        assertThat(venue.shardMemories.getFirst().bytes() - empty).isBetween(counted * 3 / 4, counted + PAGES_BYTES);
+        assertThat(venue.shardMemories.getFirst().bytes() - empty).isBetween(counted * 3 / 4, counted + FIXED_BYTES);
+    }
+
+    /** As many as count for the same room as the orders. Their memory stays. */
+    private void placeAndCancelStops() {
+        RequestOptions longest = RequestOptions.NONE.withLabel("x".repeat(RequestOptions.MAX_LABEL_CHARS));
+        for (long id = 1; id <= ORDERS / BookPlaces.OF_STOP; id++) {
+            client.send(buy(id, BTC_USD, 1, 1).withStop(1).with(longest));
+        }
+        venue.run();
+        assertThat(venue.groups.getFirst().machine().state().places()).isEqualTo(ORDERS);
+        client.send(new Request().massCancel(ANN, ORDERS, Request.ALL_PAIRS));
+        venue.run();
     }
 
     private void transfer(String batchId, Row... rows) {

@@ -95,6 +95,10 @@ class RelistTest extends Story {
     }
 
     private PairState latestState() {
-        return Objects.requireNonNull(group.machine().venue()).listing().pairs().getLast().state();
+        return Objects.requireNonNull(group.machine().venue())
+                .listing()
+                .pairs()
+                .getLast()
+                .state();
     }
 }

@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
+import kestrel.protocol.funds.AccountCall;
+import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Call.Transfers.Row;
-import kestrel.protocol.funds.Reply;
-import kestrel.protocol.funds.AccountCall;
-import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.funds.Reply;
 import org.junit.jupiter.api.Test;
 
 /** What funds does for stops. The shard's rules have tests of their own. */

@@ -1,6 +1,5 @@
 package kestrel.system;
 
-import kestrel.cli.input.OrderFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
+import kestrel.cli.input.OrderFile;
 import kestrel.client.BlockingClient;
 import kestrel.client.Checkpoint;
 import kestrel.client.ClientOptions;

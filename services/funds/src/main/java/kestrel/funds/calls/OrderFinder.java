@@ -8,10 +8,10 @@ import java.util.function.IntPredicate;
 import kestrel.funds.FundsState;
 import kestrel.funds.Waiters;
 import kestrel.funds.calls.OrderChains.Chain;
+import kestrel.funds.tables.Ladders;
 import kestrel.protocol.Request;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
-import kestrel.funds.tables.Ladders;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**

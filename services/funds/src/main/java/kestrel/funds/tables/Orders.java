@@ -10,6 +10,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
+import kestrel.state.BookPlaces;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
@@ -21,7 +22,7 @@ import kestrel.state.RecordTable;
 public final class Orders {
     /** The slots of the paid asset's balance (high half) and of its {@link Stakes} (low half). See {@link Lookahead#addSlotsNamedBy}. */
     private static final int SLOTS = 0;
-    /** From the high bit: its key's number (16 bits), the pair (16), then the number of replaces in flight, then the flags. */
+    /** From the high bit: its key's number (16 bits), the pair (16), whether it came as a stop (1), the number of replaces in flight, and the flags. */
     private static final int KIND = 1;
     /** Its place among the requests that this partition has sent to the shard. */
     private static final int TICKET = 2;
@@ -45,6 +46,7 @@ public final class Orders {
     private static final int EXPIRES = 32;
     private static final int REMOVING = 64;
     private static final int ONE_REPLACE = 128;
+    private static final int CAME_AS_STOP = 1 << 30;
 
     /** At most. */
     public static final int BYTES = RecordTable.bytesPerRecord(ASKED_TOTAL + 1);
@@ -97,7 +99,8 @@ public final class Orders {
             RequestOptions options = request.options;
             flags |= (options.isTracked() ? TRACKED : 0)
                     | (options.once() ? ONCE : 0)
-                    | (options.expiresAt() != 0 ? EXPIRES : 0);
+                    | (options.expiresAt() != 0 ? EXPIRES : 0)
+                    | (request.isStop() ? CAME_AS_STOP : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);
         long row = orders.edit(slot);
@@ -181,9 +184,9 @@ public final class Orders {
         return clientOrderId(slot) < 0;
     }
 
-    /** How many orders it counts as toward the venue's capacity, and in a listing at most. */
+    /** How many orders it counts as toward the venue's capacity. */
     public int places(int slot) {
-        return isLadder(slot) ? Ladders.PLACES : 1;
+        return isLadder(slot) ? Ladders.PLACES : has(slot, CAME_AS_STOP) ? BookPlaces.OF_STOP : 1;
     }
 
     /** For a ladder that has a new quote: it belongs to that quote's key, and no removal so far covers it. */
@@ -280,7 +283,7 @@ public final class Orders {
     }
 
     private boolean hasReplacesInFlight(int slot) {
-        return (int) orders.get(slot, KIND) >= ONE_REPLACE;
+        return (orders.get(slot, KIND) & (CAME_AS_STOP - 1)) >= ONE_REPLACE;
     }
 
     private boolean has(int slot, int flag) {

@@ -143,7 +143,7 @@ public final class ReportReader {
             phase = new Notice.PhaseChanged(blob.varint(), PhaseChange.read(blob));
             return ReportRecord.PHASE;
         }
-        if (kind == ReportRecord.LADDER_KIND) {
+        if (kind == ReportRecord.LADDER_KIND || kind == ReportRecord.FIRM_LADDER_KIND) {
             ladder.read(blob);
             return ReportRecord.LADDER;
         }
@@ -159,11 +159,15 @@ public final class ReportReader {
             nextRebate = blob.varint();
         } else if (kind == ReportRecord.KEPT_PLACE_KIND) {
             keptId = blob.signed();
-        } else if (kind == ReportRecord.MAKER_KIND) {
+        } else if (kind == ReportRecord.FIRM_DONE_KIND) {
             makerAccount = blob.varint();
             makerOrder = blob.varint();
+            side = blob.code(Side.values());
+            subject = Subject.MAKER;
+            outcome = Outcome.SELF_TRADE;
             makerIsLevel = false;
             inUncross = false;
+            return ReportRecord.DONE;
         }
         return ReportRecord.LATER;
     }

@@ -38,11 +38,17 @@ public enum ReportRecord {
     /** The rebate of the next maker's fill. */
     static final int REBATE_KIND = 80;
 
-    /** The account and the order that the next maker's {@code done} ends, if that follows no fill. */
-    static final int MAKER_KIND = 81;
+    /**
+     * The self-trade rule has ended a resting order of the firm's other account. As a maker's {@code done}, clients of 0.6.0 would take
+     * it for the end of the last order that had a fill.
+     */
+    static final int FIRM_DONE_KIND = 81;
 
     /** The public id of the next resting order, which has kept its place. */
     static final int KEPT_PLACE_KIND = 82;
+
+    /** As {@link #FIRM_DONE_KIND}, for a level. They would take a change to a ladder for one of the last request's account. */
+    static final int FIRM_LADDER_KIND = 83;
 
     /** The first byte of the entry's stamp, which comes before the records. */
     static final int STAMP = 6 << 2;

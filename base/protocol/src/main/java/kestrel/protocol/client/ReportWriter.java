@@ -97,12 +97,9 @@ public final class ReportWriter {
     public void forMaker(LaneRecord kind, ResultReader result) {
         if (kind == LaneRecord.DONE && result.subject == Subject.OWN_MAKER) {
             nameCause(result);
-            later(scratch.clear()
-                    .u8(ReportRecord.MAKER_KIND)
-                    .varint(result.account)
-                    .varint(result.clientOrderId));
             state(OrderState.OF_MAKER, result.states.requester);
-            done(result.side, Subject.MAKER, result.outcome);
+            scratch.clear().u8(ReportRecord.FIRM_DONE_KIND).varint(result.account);
+            later(scratch.varint(result.clientOrderId).code(result.side));
             return;
         }
         if (kind != LaneRecord.TRADE) {
@@ -161,7 +158,8 @@ public final class ReportWriter {
 
     public void ladder(LadderChange change) {
         highestPair = Math.max(highestPair, change.pair);
-        change.write(scratch.clear().u8(ReportRecord.LADDER_KIND));
+        boolean ofFirm = change.cause == LadderChange.Cause.FIRM;
+        change.write(scratch.clear().u8(ofFirm ? ReportRecord.FIRM_LADDER_KIND : ReportRecord.LADDER_KIND));
         later(scratch);
     }
 

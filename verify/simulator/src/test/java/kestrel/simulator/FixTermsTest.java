@@ -171,4 +171,12 @@ class FixTermsTest extends FixScene {
             bob.expect(id == 1 ? "150=F" : "150=C");
         }
     }
+
+    @Test
+    void aReplaceIsReportedWithThePublicIdOfThePlaceThatItKeepsOrTakes() {
+        ann.send(buy("a", 1, 20, 10)).expectOnly("150=0|198=100");
+
+        ann.send(replace("smaller", "a", 1, "10")).expectOnly("150=5|11=smaller|38=10|198=100");
+        ann.send(replace("dearer", "smaller", 1, "11")).expectOnly("150=5|11=dearer|198=300");
+    }
 }

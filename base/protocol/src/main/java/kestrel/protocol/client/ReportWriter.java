@@ -56,6 +56,10 @@ public final class ReportWriter {
         if (result.detail != null) {
             later(new Encoder(2).u8(ReportRecord.DETAIL_KIND).code(result.detail));
         }
+        if (kind == LaneRecord.RESTING && result.publicId != PublicIds.ofOrder(result.pairSeq)) {
+            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
+        }
+        // A state belongs to the very next record, so nothing may come between.
         state(OrderState.OF_REQUESTER, result.states.requester);
         switch (kind) {
             case REQUEST -> {
@@ -66,7 +70,7 @@ public final class ReportWriter {
                 pairSeq = result.pairSeq;
             }
             case TRADE -> takerFill(result);
-            case RESTING -> resting(result);
+            case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
             default -> done(result);
         }
     }
@@ -185,13 +189,6 @@ public final class ReportWriter {
             pairSeq = result.pairSeq;
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }
-    }
-
-    private void resting(ResultReader result) {
-        if (result.publicId != PublicIds.ofOrder(result.pairSeq)) {
-            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
-        }
-        out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
     }
 
     private void takerFill(ResultReader result) {

@@ -40,7 +40,7 @@ public final class TradesCommand implements Runnable {
                             if (kind == LedgerRecord.TRADE) {
                                 print(record.timeMicros(stamp), record.trade, columns)
                                         .text(Boolean.toString(page.isReversed(record.trade)));
-columns.uncross(kind, record);
+                                columns.uncross(kind, record);
                                 if (hasRebates) {
                                     columns.amount(
                                             record.trade.receivedAsset(record.trade.takerSide), record.trade.rebate);

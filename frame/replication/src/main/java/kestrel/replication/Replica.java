@@ -513,7 +513,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     public SiteStatus siteStatus() {
-        return standby != null ? standby.status() : lease.status(SiteStatus.Part.VOTES);
+        return lease.status(SiteStatus.Part.VOTES);
     }
 
     /** Whether the venue has left this site for its standby. */

@@ -56,6 +56,10 @@ public final class ReportWriter {
         if (result.detail != null) {
             later(new Encoder(2).u8(ReportRecord.DETAIL_KIND).code(result.detail));
         }
+        if (kind == LaneRecord.RESTING && result.publicId != PublicIds.ofOrder(result.pairSeq)) {
+            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
+        }
+        // A state belongs to the very next record, so nothing may come between.
         state(OrderState.OF_REQUESTER, result.states.requester);
         switch (kind) {
             case REQUEST -> {
@@ -66,7 +70,7 @@ public final class ReportWriter {
                 pairSeq = result.pairSeq;
             }
             case TRADE -> takerFill(result);
-            case RESTING -> resting(result);
+            case RESTING -> out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
             default -> done(result);
         }
     }
@@ -97,12 +101,9 @@ public final class ReportWriter {
     public void forMaker(LaneRecord kind, ResultReader result) {
         if (kind == LaneRecord.DONE && result.subject == Subject.OWN_MAKER) {
             nameCause(result);
-            later(scratch.clear()
-                    .u8(ReportRecord.MAKER_KIND)
-                    .varint(result.account)
-                    .varint(result.clientOrderId));
             state(OrderState.OF_MAKER, result.states.requester);
-            done(result.side, Subject.MAKER, result.outcome);
+            scratch.clear().u8(ReportRecord.FIRM_DONE_KIND).varint(result.account);
+            later(scratch.varint(result.clientOrderId).code(result.side));
             return;
         }
         if (kind != LaneRecord.TRADE) {
@@ -161,7 +162,8 @@ public final class ReportWriter {
 
     public void ladder(LadderChange change) {
         highestPair = Math.max(highestPair, change.pair);
-        change.write(scratch.clear().u8(ReportRecord.LADDER_KIND));
+        boolean ofFirm = change.cause == LadderChange.Cause.FIRM;
+        change.write(scratch.clear().u8(ofFirm ? ReportRecord.FIRM_LADDER_KIND : ReportRecord.LADDER_KIND));
         later(scratch);
     }
 
@@ -187,13 +189,6 @@ public final class ReportWriter {
             pairSeq = result.pairSeq;
             out.u8(ReportRecord.CAUSE.firstByte(Side.BUY)).varint(pair).varint(pairSeq);
         }
-    }
-
-    private void resting(ResultReader result) {
-        if (result.publicId != PublicIds.ofOrder(result.pairSeq)) {
-            later(scratch.clear().u8(ReportRecord.KEPT_PLACE_KIND).signed(result.publicId));
-        }
-        out.u8(ReportRecord.RESTING.firstByte(result.side)).varint(result.quantity);
     }
 
     private void takerFill(ResultReader result) {

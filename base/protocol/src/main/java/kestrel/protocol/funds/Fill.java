@@ -68,14 +68,28 @@ public record Fill(
     }
 
     public Fill withRebate(long units) {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, units, reversed, inUncross);
+        return new Fill(
+                timeMicros,
+                clientOrderId,
+                pair,
+                tradeSeq,
+                side,
+                maker,
+                price,
+                quantity,
+                fee,
+                units,
+                reversed,
+                inUncross);
     }
 
     public Fill asReversed() {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, true, inUncross);
+        return new Fill(
+                timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, true, inUncross);
     }
 
     public Fill asOfUncross() {
-        return new Fill(timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, reversed, true);
+        return new Fill(
+                timeMicros, clientOrderId, pair, tradeSeq, side, maker, price, quantity, fee, rebate, reversed, true);
     }
 }

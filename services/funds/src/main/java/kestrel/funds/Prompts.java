@@ -102,7 +102,8 @@ public final class Prompts {
             watched.set(0, venue.listing().pairs().size());
         }
         long nowMicros = nowMicros();
-        for (int id = watched.nextSetBit(0); id >= 0; id = watched.nextSetBit(id + 1)) {
+        // A shard may report on a pair before this partition has heard that it is listed.
+        for (int id = watched.nextSetBit(0); state.isListed(id); id = watched.nextSetBit(id + 1)) {
             Pair pair = state.pair(id);
             if (state.partition != 0) {
                 endIfOverdue(pair, nowMicros);

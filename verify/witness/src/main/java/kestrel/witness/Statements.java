@@ -285,7 +285,12 @@ public final class Statements {
     private static boolean isSameEnd(@Nullable OrderState reported, OrderState told) {
         return reported != null
                 && told.equals(new OrderState(
-                        "", reported.price(), reported.total(), reported.filled(), reported.filledValue()));
+                        "",
+                        reported.price(),
+                        reported.total(),
+                        reported.filled(),
+                        reported.filledValue(),
+                        reported.stopPrice()));
     }
 
     private void check(ToldFills told) {

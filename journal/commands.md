@@ -42,10 +42,10 @@ Seconds for 0.5.0 / `8c5fb92b`, by that commit's `cmds.sh`, on an idle 32-core m
 
 The worst gap is the large backup's. It was neither profiled nor closed.
 
-## New columns are asked for
+## New columns come last
 
-`orders --stop-prices` and `send --all-columns` are off so that a program written for 0.5.0, which may count cells or compare the header, keeps working. `send` adds the columns by itself where its file or the venue needs them.
-It cannot do so once it has written the header, so a new program should always ask.
+`send --reports` always has all its columns, and a new one goes at the end. An option for them was tried and dropped: a header is written before the run shows whether a fee class or an auction will need one.
+`orders --stop-prices` is off, since `orders` has had the same six columns in every release, and scripts compare its output whole.
 
 ## The tests' time
 

@@ -9,7 +9,6 @@ import kestrel.bench.Summary;
 import kestrel.cli.input.OrderRow;
 import kestrel.client.ClientOptions;
 import kestrel.protocol.Listing;
-import kestrel.protocol.PairState;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
 import kestrel.runtime.LoopThread;
@@ -32,26 +31,15 @@ public record FileRun(double speed, int connections, Duration patience, IntFunct
 
     /** Takes all the rows, then sends them, and returns once every event that they caused has been written. */
     public Summary send(Rows rows, Listing listing, @Nullable Path reportsFile, boolean showsProgress) {
-        return send(rows, listing, reportsFile, showsProgress, false);
-    }
-
-    /** Unless all are asked for, or needed, the reports keep to the columns that programs written for 0.5.0 expect. */
-    Summary send(Rows rows, Listing listing, @Nullable Path reportsFile, boolean showsProgress, boolean allColumns) {
-        boolean[] needsAll = {
-            allColumns
-                    || listing.standing().hasFeeClasses()
-                    || listing.pairs().stream().anyMatch(pair -> pair.state() == PairState.AUCTION)
-        };
         try (OrderSpool spool = new OrderSpool()) {
             AccountSet accounts = new AccountSet();
             rows.forEach(row -> {
                 spool.add(row);
-                needsAll[0] |= row.request.isOfLadder() || row.request.isStop();
                 accounts.add(row.request.account);
             });
             spool.rewind();
             CompletableFuture<Sender> sender = new CompletableFuture<>();
-            try (ReportFile reports = reportsFile == null ? null : new ReportFile(reportsFile, listing, needsAll[0]);
+            try (ReportFile reports = reportsFile == null ? null : new ReportFile(reportsFile, listing);
                     LoopThread loop = LoopThread.start("send", EventLoop.Options.defaults(), platform -> {
                         TUNER.favour(platform, false);
                         sender.complete(

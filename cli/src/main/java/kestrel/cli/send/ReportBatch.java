@@ -23,11 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Events that one thread notes as plain numbers, and another turns into rows of a reports file. */
 final class ReportBatch {
     static final String HEADER =
-            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history";
-
-    /** Those that came with 0.6.0. */
-    static final String MORE_COLUMNS = ",detail,level_price,locked_base,rebate,public_id";
-
+            "time_us,account,client_order_id,event,reason,pair,pair_seq,side,price,quantity,trade_seq,liquidity,fee,locked,history,detail,level_price,locked_base,rebate,public_id";
     static final int CAPACITY = 4096;
 
     private static final int WIDTH = 13;
@@ -60,12 +56,10 @@ final class ReportBatch {
     private final ByteArrayOutputStream text = new ByteArrayOutputStream();
     private final CsvOutput out = CsvOutput.toMemory(text);
     private final Listing listing;
-    private final boolean allColumns;
     private final Columns columns;
     private int end;
 
-    ReportBatch(Listing listing, boolean allColumns) {
-        this.allColumns = allColumns;
+    ReportBatch(Listing listing) {
         this.listing = listing;
         columns = new Columns(listing, out);
     }
@@ -151,7 +145,7 @@ final class ReportBatch {
         out.number(fields[at + 4]).empty();
         columns.price(pair, fields[at + 5]);
         (fields[at + 6] == 0 ? out.empty() : columns.quantity(pair, fields[at + 6]))
-                .empty(allColumns ? 10 : 5)
+                .empty(10)
                 .endRow();
     }
 
@@ -189,10 +183,6 @@ final class ReportBatch {
             columns.amount(pair.paidAsset(side), amount);
         }
         var _ = event == Event.FILL ? columns.history(fields[at + 9]) : out.empty();
-        if (!allColumns) {
-            out.endRow();
-            return;
-        }
         int detail = (int) fields[at + 10];
         out.text(
                 switch (detail) {

@@ -26,7 +26,6 @@ final class ReportFile implements AutoCloseable {
     private record Pending(ReportBatch batch, CompletableFuture<Void> written) {}
 
     private final CsvOutput out;
-    private final boolean allColumns;
     private final ExecutorService threads = Executors.newFixedThreadPool(
             Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("reports").daemon().factory());
@@ -38,11 +37,10 @@ final class ReportFile implements AutoCloseable {
     private ReportBatch open;
     private boolean failureTold;
 
-    ReportFile(Path file, Listing listing, boolean allColumns) {
-        this.allColumns = allColumns;
+    ReportFile(Path file, Listing listing) {
         this.listing = listing;
-        out = CsvOutput.toFile(file, ReportBatch.HEADER + (allColumns ? ReportBatch.MORE_COLUMNS : ""));
-        open = new ReportBatch(listing, allColumns);
+        out = CsvOutput.toFile(file, ReportBatch.HEADER);
+        open = new ReportBatch(listing);
     }
 
     void write(long timeMicros, Report report) {
@@ -59,7 +57,7 @@ final class ReportFile implements AutoCloseable {
             flush();
             listing = later;
             free.clear();
-            open = new ReportBatch(later, allColumns);
+            open = new ReportBatch(later);
         }
     }
 
@@ -94,7 +92,7 @@ final class ReportFile implements AutoCloseable {
             written = written.thenAcceptBothAsync(
                     CompletableFuture.supplyAsync(open::format, threads), (_, rows) -> out.append(rows), threads);
             pending.addLast(new Pending(open, written));
-            open = free.isEmpty() ? new ReportBatch(listing, allColumns) : free.removeLast();
+            open = free.isEmpty() ? new ReportBatch(listing) : free.removeLast();
         }
     }
 

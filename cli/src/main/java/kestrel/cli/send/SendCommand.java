@@ -41,16 +41,6 @@ public final class SendCommand implements Runnable {
     @Nullable
     Path reportsFile;
 
-    /**
-     * Gives every run the same header. It is off so that programs written for 0.5.0 get the columns that they know. Turn it on for
-     * new programs, and whenever an auction or a fee class may begin during the run (journal/commands.md).
-     */
-    @Option(
-            names = "--all-columns",
-            description =
-                    "Add detail, level_price, locked_base, rebate and public_id to the reports. Quotes, stops, an auction or a fee class imply it.")
-    boolean allColumns;
-
     @Option(
             names = "--speed",
             paramLabel = "X|max",
@@ -91,8 +81,7 @@ public final class SendCommand implements Runnable {
         Listing listing =
                 Clients.with(folder, key, client -> client.latestMarkets().listing());
         FileRun.Rows rows = action -> OrderFile.read(file, listing, action);
-        return run.send(
-                SenderWarmUp.ofSend(folder, run, reportsFile != null, rows), listing, reportsFile, true, allColumns);
+        return run.send(SenderWarmUp.ofSend(folder, run, reportsFile != null, rows), listing, reportsFile, true);
     }
 
     public static void checkNoViolations(Summary summary) {

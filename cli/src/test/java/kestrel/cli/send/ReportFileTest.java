@@ -33,7 +33,7 @@ class ReportFileTest {
         OrderRow unlisted = new OrderRow();
         unlisted.rejection = Reason.UNKNOWN_PAIR;
         Path file = folder.resolve("reports.csv");
-        try (ReportFile reports = new ReportFile(file, LISTING, false)) {
+        try (ReportFile reports = new ReportFile(file, LISTING)) {
             for (int id = 0; id < events; id++) {
                 if (id % 1001 == 0) {
                     unlisted.request.limit(7, id, 0, Side.SELL, TimeInForce.GTC, 5, 5);
@@ -52,8 +52,8 @@ class ReportFileTest {
             assertThat(rows.get(1 + id))
                     .isEqualTo(id + ",7," + id
                             + (id % 1001 == 0
-                                    ? ",rejected,unknown_pair,X" + id + ",,sell,,,,,,,"
-                                    : ",done,filled," + pair + ",9,buy,,,,,,,"));
+                                    ? ",rejected,unknown_pair,X" + id + ",,sell,,,,,,,,,,,,"
+                                    : ",done,filled," + pair + ",9,buy,,,,,,,,,,,,"));
         }
     }
 
@@ -61,7 +61,7 @@ class ReportFileTest {
     void aPairThatIsListedDuringTheRunHasItsEventsWrittenForTheFilesAccounts(@TempDir Path folder) throws IOException {
         Listing earlier = new Listing(1, 2, LISTING.assets(), LISTING.pairs().subList(0, 1));
         Path file = folder.resolve("reports.csv");
-        try (ReportFile reports = new ReportFile(file, earlier, false)) {
+        try (ReportFile reports = new ReportFile(file, earlier)) {
             ReportFilter filter = new ReportFilter(1, account -> account == 7, report -> reports.write(5, report));
             reports.relist(LISTING);
 
@@ -71,7 +71,7 @@ class ReportFileTest {
         assertThat(Files.readAllLines(file))
                 .containsExactly(
                         ReportBatch.HEADER,
-                        "5,7,3,done,filled," + LISTING.pairs().get(1).name() + ",9,buy,,,,,,,");
+                        "5,7,3,done,filled," + LISTING.pairs().get(1).name() + ",9,buy,,,,,,,,,,,,");
     }
 
     @ParameterizedTest
@@ -79,7 +79,7 @@ class ReportFileTest {
     @EnabledOnOs(OS.LINUX)
     void aFullDiskIsTold(int events) {
         assertThatThrownBy(() -> {
-                    try (ReportFile reports = new ReportFile(Path.of("/dev/full"), LISTING, false)) {
+                    try (ReportFile reports = new ReportFile(Path.of("/dev/full"), LISTING)) {
                         for (int id = 0; id < events; id++) {
                             reports.write(id, done(id));
                         }

@@ -95,7 +95,7 @@ class AuctionCommandsTest {
                 "time_us,account,action,client_order_id,pair,side,type,tif,price,quantity,target_client_order_id",
                 "0," + first + ",",
                 "0," + second + ",");
-        cluster.succeed("send", "--file=" + orders, "--reports=" + reports, "--all-columns");
+        cluster.succeed("send", "--file=" + orders, "--reports=" + reports);
         return Files.readAllLines(reports);
     }
 

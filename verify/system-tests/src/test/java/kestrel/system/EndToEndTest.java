@@ -274,9 +274,7 @@ class EndToEndTest {
 
     private List<String> sendUnder(String header, String rows, String... options) throws IOException {
         Path reports = scratch.resolve("reports.csv");
-        String json = succeed(
-                "send",
-                with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json", "--all-columns"));
+        String json = succeed("send", with(options, "--file=" + file(header + rows), "--reports=" + reports, "--json"));
         assertThat(JsonMapper.shared().readTree(json).get("sent").asLong())
                 .isEqualTo(rows.lines().count());
         return Files.readAllLines(reports).stream()

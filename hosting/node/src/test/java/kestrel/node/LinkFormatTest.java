@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import kestrel.protocol.Rulebook;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -24,7 +25,10 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Release;
 import org.junit.jupiter.api.Test;
 
-/** Releases whose messages differ must refuse each other's links, so what is written is pinned to the links' version. */
+/**
+ * Releases whose messages differ must refuse each other's links, or send the new ones only under new rules. So what is written is pinned
+ * to the links' version and the latest rulebook.
+ */
 class LinkFormatTest {
     private static final String[] SPEAKERS = {
         "kestrel.gateway",
@@ -43,22 +47,36 @@ class LinkFormatTest {
     void noMessageChangesWhileTheVersionStays() throws IOException, ReflectiveOperationException {
         Field version = Class.forName("kestrel.pipeline.mesh.Handshake").getDeclaredField("VERSION");
         version.setAccessible(true);
-        Path kept = Path.of("src/test/resources/link-version-" + version.get(null) + ".txt");
+        Path kept = pinned(version.getInt(null), Rulebook.LATEST);
         List<String> now = describe();
         Path found = Files.write(Path.of("target").resolve(kept.getFileName()), now);
         if (!Files.exists(kept) && Release.THIS.name().endsWith("-SNAPSHOT")) {
-            // No release has this version yet. The first that does fails below, until its messages are pinned.
-            assertThat(Path.of("src/test/resources/link-version-" + (version.getInt(null) - 1) + ".txt"))
-                    .exists();
+            // No release has these versions yet. The first that does fails below, until its messages are pinned.
+            Path rollsFrom = pinned(version.getInt(null), Rulebook.BASE);
+            if (Files.exists(rollsFrom)) {
+                assertThat(now).startsWith(messageNumbers(rollsFrom));
+            } else {
+                assertThat(pinned(version.getInt(null) - 1, Rulebook.BASE)).exists();
+            }
             return;
         }
 
         assertThat(now)
                 .as(
-                        "If a message between processes has changed since the last release, raise Handshake.VERSION."
-                                + " Then copy %s to %s",
+                        "If a message between processes has changed since the last release, put the change behind a"
+                                + " new Rulebook, or raise Handshake.VERSION. Then copy %s to %s",
                         found.toAbsolutePath(), kept.toAbsolutePath())
                 .containsExactlyElementsOf(Files.exists(kept) ? Files.readAllLines(kept) : List.of());
+    }
+
+    private static Path pinned(int linkVersion, Rulebook rules) {
+        return Path.of("src/test/resources/link-version-" + linkVersion + "-rules-" + rules.version() + ".txt");
+    }
+
+    private static String[] messageNumbers(Path pinned) throws IOException {
+        return Files.readAllLines(pinned).stream()
+                .filter(line -> line.startsWith("message "))
+                .toArray(String[]::new);
     }
 
     /** The messages' numbers, and then a line for each method that writes fields. Names of methods may change freely. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import kestrel.protocol.Rulebook;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -23,6 +22,7 @@ import java.util.stream.Collectors;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Release;
+import kestrel.protocol.Rulebook;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -290,7 +290,8 @@ public final class Statements {
                         reported.price(),
                         reported.total(),
                         reported.filled(),
-                        reported.filledValue()));
+                        reported.filledValue(),
+                        reported.stopPrice()));
     }
 
     private void check(ToldFills told) {

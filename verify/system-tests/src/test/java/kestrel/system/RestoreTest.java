@@ -150,7 +150,7 @@ class RestoreTest {
                 client.send(new Request().limit(account, 999_998, pair, Side.BUY, TimeInForce.GTC, 10_000, 100), 0);
                 client.send(
                         new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.GTC, 10_000, 100), 0);
-                client.drain();
+                TestCluster.await(() -> client.fate(account + 2, 999_999).outcome() != null);
                 client.transfer(new TransferBatch("payout", List.of(new Call.Transfers.Row(account, 0, -1))), _ -> {});
             }
             trades = old.succeed("trades");

@@ -24,6 +24,11 @@ public record OrderState(String label, long price, long total, long filled, long
         return sum < 0 ? Long.MAX_VALUE : sum;
     }
 
+    /** How many more lots an order can trade at a price before its value reaches the largest long, which means "not known". */
+    public static long lotsBeforeOverflow(long filledValue, long price) {
+        return Math.max(0, Long.MAX_VALUE - 1 - filledValue) / price;
+    }
+
     /** As {@link #addValue}, but a value that is not known stays so. */
     public static long valueAfter(long filled, long filledValue, long price, long lots) {
         return filled > 0 && filledValue == 0 ? 0 : addValue(filledValue, price, lots);

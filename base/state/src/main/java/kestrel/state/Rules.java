@@ -148,6 +148,16 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** An order trades no lot that would take the value of its fills past 63 bits, and ends instead. */
+    public boolean endAtOverflow() {
+        return reach(Rulebook.V0_7);
+    }
+
+    /** A level's fill names the last quote that asked for the level. */
+    public boolean nameLastQuotes() {
+        return reach(Rulebook.V0_7);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

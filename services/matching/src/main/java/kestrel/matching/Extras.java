@@ -79,6 +79,12 @@ final class Extras {
                         filledBefore, plainFills.value(account, clientOrderId, filledBefore), price, lots);
     }
 
+    long filledValue(long account, long clientOrderId, int traits, long filled) {
+        return Traits.has(traits, Traits.TRACKED)
+                ? notes.filledValue(notes.find(account, clientOrderId))
+                : plainFills.value(account, clientOrderId, filled);
+    }
+
     OrderState describe(long account, long clientOrderId, long price, long total, long open) {
         int note = notes.find(account, clientOrderId);
         long filled = total - open;

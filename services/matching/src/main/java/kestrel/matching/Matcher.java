@@ -395,6 +395,16 @@ final class Matcher {
                     endOrder(request, Outcome.SELF_TRADE);
                     return;
                 }
+                continue;
+            }
+            lots = Math.min(lots, resting.tradableLots(maker));
+            // A new order trades at most once with all the money that there is, and that fits.
+            if (request.action == Action.REPLACE) {
+                lots = Math.min(lots, lotsBeforeOverflow(request, books.price(maker)));
+            }
+            if (lots == 0) {
+                endOrder(request, Outcome.OVERFLOW);
+                return;
             } else if (breakers.admit(pair, books.price(maker))) {
                 fill(pair, request, maker, lots);
             } else {
@@ -407,6 +417,8 @@ final class Matcher {
             endOrder(request, Outcome.FILLED);
         } else if (mayRest && PriceLimits.isBeyond(side, limit, collar)) {
             endOrder(request, Outcome.PRICE_COLLAR);
+        } else if (mayRest && lotsBeforeOverflow(request, limit) == 0) {
+            endOrder(request, Outcome.OVERFLOW);
         } else if (mayRest) {
             rest(pair, request);
         } else {
@@ -442,7 +454,20 @@ final class Matcher {
                 return;
             }
         }
-        overlap.onJoined(rest(pair, request));
+        if (lotsBeforeOverflow(request, limit) == 0) {
+            endOrder(request, Outcome.OVERFLOW);
+        } else {
+            overlap.onJoined(rest(pair, request));
+        }
+    }
+
+    /** For the order being matched. */
+    private long lotsBeforeOverflow(Request request, long price) {
+        if (!hasTraded(request) || !rules.endAtOverflow()) {
+            return Long.MAX_VALUE;
+        }
+        long value = extras.filledValue(request.account, request.order(), traits, request.quantity - openLots);
+        return OrderState.lotsBeforeOverflow(value, price);
     }
 
     private int rest(Pair pair, Request request) {
@@ -520,6 +545,10 @@ final class Matcher {
                 results.makerState(makerState);
             }
             results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
+        } else if (OrderState.lotsBeforeOverflow(makerValue, price) == 0 && resting.endsAtOverflow(maker)) {
+            results.makerState(resting.describe(maker));
+            results.done(Subject.MAKER, side.opposite(), Outcome.OVERFLOW, resting.lockOf(pair, maker));
+            resting.discard(maker);
         }
         if (trade.makerIsLevel) {
             protection.onFill(trade.makerAccount, pair, trade, nowMicros, !isFok(request));
@@ -606,7 +635,7 @@ final class Matcher {
             if (mayExpireFirst(maker) || !countMaker(own)) {
                 return Outcome.WORK_LIMIT;
             }
-            missing -= own ? 0 : books.open(maker);
+            missing -= own ? 0 : resting.tradableLots(maker);
             if (missing <= 0) {
                 return Outcome.FILLED;
             }

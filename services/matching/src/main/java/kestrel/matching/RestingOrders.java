@@ -38,6 +38,26 @@ final class RestingOrders {
         return books.open(order) < books.total(order) && rules.keepTotals();
     }
 
+    /**
+     * How many of its open lots can trade before its value overflows. One that has no room for any, as after an uncross, trades as if
+     * it had, since a maker can end only after a trade.
+     */
+    long tradableLots(int order) {
+        long open = books.open(order);
+        long filled = books.total(order) - open;
+        if (filled == 0 || !endsAtOverflow(order)) {
+            return open;
+        }
+        long value = extras.filledValue(books.account(order), books.clientOrderId(order), books.traits(order), filled);
+        long room = OrderState.lotsBeforeOverflow(value, books.price(order));
+        return room == 0 ? open : Math.min(open, room);
+    }
+
+    /** A level's price never changes and it never grows, so its value fits as its lock did. */
+    boolean endsAtOverflow(int order) {
+        return rules.endAtOverflow() && !isLevel(order);
+    }
+
     OrderState describe(int order) {
         return describe(order, books.open(order));
     }

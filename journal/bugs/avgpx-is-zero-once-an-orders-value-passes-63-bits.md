@@ -1,7 +1,5 @@
 # `AvgPx` is 0 once an order's filled value passes 63 bits
 
-**Open.** Its case is `verify/known-issues/cases/avgpx-is-zero-once-an-orders-value-passes-63-bits.py`.
-
 **Found** by a tester, a model, on real processes.
 
 **How it showed.** The quote asset had 12 decimals, and a tick times a lot was one unit. One offer turned over 9.5 million across a replace, with a withdrawal between.
@@ -25,4 +23,12 @@ One `ExecID` would have two averages, and the bug would stay, at the price of a 
 | Read the word as unsigned | It only doubles the limit, which replaces can pass as well, and Java programs read a negative sum |
 | End a replace as `overflow` if the order could then pass the limit | It refuses replaces whose orders never would, such as that of the case's `control`. It also misses a sell that trades above its limit |
 | Leave `AvgPx` out | FIX 4.4 requires it, so a stock engine would reject the fill. No trade has the price 0, so that figure at least cannot pass for an average |
-| A second word throughout the venue | This alone is exact, and is what is left to try. Other fields follow the sum in reports, `TradeTotals`, `LevelList` and `MissedFill`, so an existing client would misread the rest of the frame. It needs a new version of the client protocol, new forms in the shards' logs and the ledger, and wider rows in `OrderNotes`, `PartFills`, `Ladders`, the receipts and FIX's `OrderTable`. A mistake there could lose fills, for a figure that no money depends on |
+| A second word throughout the venue | It is exact. Other fields follow the sum in reports, `TradeTotals`, `LevelList` and `MissedFill`, so an existing client would misread the rest of the frame. It needs a new version of the client protocol, new forms in the shards' logs and the ledger, and wider rows in `OrderNotes`, `PartFills`, `Ladders`, the receipts and FIX's `OrderTable`. A mistake there could lose fills, for a figure that no money depends on |
+
+**Fix.** From the rules of 0.7.0 an order trades only the lots that fit, and then ends as `overflow`. It ends at once, and not when the next taker comes, because a shard's log can end another account's maker only right after its trade.
+So a resting order always has room for one lot. A maker that has traded costs one more lookup of its value for each fill, of a row that the fill reads anyway.
+
+**Left.** An uncross may still take an order past the limit. Ending it there would change the volume by which the price was chosen, and could leave the book crossed. Its `AvgPx` is then 0, and it ends after its next trade.
+The checker has no such rule, since its traffic stays far below the limit.
+
+**Test.** `OverflowRulesTest`.

@@ -68,6 +68,8 @@ public final class Report {
     public boolean level;
     /** In ticks. */
     public long levelPrice;
+    /** For a level's fill: the number of the last quote that asked for the level, unless that is the level's id. Otherwise zero. */
+    public long lastQuote;
 
     /** Whether this answers, or is the requester's side of, a request offered to this client. If so it has a tag. */
     public boolean own;
@@ -129,6 +131,7 @@ public final class Report {
         copy.lockedBase = lockedBase;
         copy.level = level;
         copy.levelPrice = levelPrice;
+        copy.lastQuote = lastQuote;
         copy.own = own;
         copy.tag = tag;
         copy.firstResult = firstResult;
@@ -174,6 +177,7 @@ public final class Report {
         lockedBase = 0;
         level = false;
         levelPrice = 0;
+        lastQuote = 0;
         own = false;
         tag = 0;
         firstResult = false;

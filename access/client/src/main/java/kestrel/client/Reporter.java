@@ -173,6 +173,7 @@ final class Reporter {
             report.start(Event.FILL, fill.account(), fill.clientOrderId(), fill.pair());
             report.missed = fill;
             report.level = fill.level();
+            report.lastQuote = fill.lastQuote();
             report.levelPrice = fill.level() ? fill.limit() : 0;
             report.order = fill.order();
             report.inUncross = fill.uncrossMicros() != 0;
@@ -501,6 +502,7 @@ final class Reporter {
             report.level = true;
             report.levelPrice = levelPrice;
             report.price = levelPrice;
+            report.lastQuote = events.lastQuote;
         }
         if (events.inUncross) {
             report.inUncross = true;

@@ -152,7 +152,7 @@ final class QuotedPairs {
     /** For an event of a level that no quote has caused. */
     void onLevel(Report event) {
         change(event.account, event.pair, quoted -> {
-            quoted.onLevelOf(event.clientOrderId);
+            quoted.onLevelOf(Math.max(event.clientOrderId, event.lastQuote));
             if (event.event != Event.DONE) {
                 return;
             }

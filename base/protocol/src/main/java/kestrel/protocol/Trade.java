@@ -32,6 +32,7 @@ public final class Trade {
     public long takerReleased;
 
     public final TradeTotals totals = new TradeTotals();
+    public final LastQuotes lastQuotes = new LastQuotes();
 
     /** The fields below hold only if this is set. */
     public boolean inUncross;
@@ -62,7 +63,12 @@ public final class Trade {
                         | (inUncross ? IN_UNCROSS : 0)
                         | (makerIsLevel ? MAKER_IS_LEVEL : 0)
                         | (takerIsLevel ? TAKER_IS_LEVEL : 0));
-        out.varint(price).varint(quantity).varint(makerFee).varint(takerFee).varint(takerReleased);
+        lastQuotes
+                .writeWithPrice(price, out)
+                .varint(quantity)
+                .varint(makerFee)
+                .varint(takerFee)
+                .varint(takerReleased);
         totals.write(totalsFlags, out);
         if (inUncross) {
             out.varint(makerLimit).varint(makerReleased).varint(uncrossMicros);
@@ -76,7 +82,7 @@ public final class Trade {
         makerTotal = in.varint();
         int flags = in.u8();
         makerPostOnly = (flags & 1) != 0;
-        price = in.varint();
+        price = lastQuotes.readWithPrice(in);
         quantity = in.varint();
         makerFee = in.varint();
         takerFee = in.varint();

@@ -397,6 +397,7 @@ class LedgerSearchTest {
 
     private static LedgerTrade next(LedgerTrade trade, Random random) {
         trade.quote = 1;
+        trade.price = 1;
         trade.tradeSeq++;
         trade.pairSeq++;
         trade.makerAccount = random.nextBoolean() ? BUSY : random.nextInt(2, ACCOUNTS / 2);

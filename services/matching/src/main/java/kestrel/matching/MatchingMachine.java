@@ -76,7 +76,7 @@ public final class MatchingMachine implements DerivedMachine {
         breakers = new Breakers(added, limits, rules);
         phases = new Phases(added, pairs, results);
         Overlap overlap = new Overlap(added, books, budget);
-        RestingOrders resting = new RestingOrders(books, extras, new QuotedLevels(added), rules);
+        RestingOrders resting = new RestingOrders(books, extras, new QuotedLevels(memory, rules), rules);
         Quoting quoting = new Quoting(pairs, books, resting, limits, phases, overlap, budget);
         protection = new MakerProtection(added, pairs, quoting, budget, results);
         matcher = new Matcher(

@@ -3,10 +3,12 @@ package kestrel.matching;
 import static kestrel.state.RecordTable.NONE;
 
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /**
  * Which orders in {@link Books} are the levels of each account's quotes on a pair. An <em>owner</em> is such an account and
@@ -24,9 +26,16 @@ final class QuotedLevels {
     /** By the order's slot. */
     private final LongArray links;
 
-    QuotedLevels(Memory memory) {
-        owners = memory.newTable(Side.values().length);
-        links = memory.newArray(NEXT + 1);
+    /** By owner, the number of its last quote, which asked for every level that stands. Zero before the rules of 0.7.0. */
+    private final LongArray lastQuotes;
+
+    private final Rules rules;
+
+    QuotedLevels(Memory memory, Rules rules) {
+        this.rules = rules;
+        owners = memory.addedIn(Rulebook.V0_6).newTable(Side.values().length);
+        links = memory.addedIn(Rulebook.V0_6).newArray(NEXT + 1);
+        lastQuotes = memory.addedIn(Rulebook.V0_7).newArray();
     }
 
     static long key(int pair, Side side, int seat) {
@@ -64,6 +73,18 @@ final class QuotedLevels {
 
     long quoteId(int order) {
         return links.get(order, QUOTE_ID);
+    }
+
+    void noteQuote(int owner, long number) {
+        if (rules.nameLastQuotes()) {
+            lastQuotes.set(owner, number);
+        }
+    }
+
+    /** See {@link kestrel.protocol.LastQuotes}. */
+    long lastQuote(long account, int pair, int order) {
+        long number = lastQuotes.get(find(account, pair));
+        return number == quoteId(order) ? 0 : number;
     }
 
     void name(int order, long quoteId) {

@@ -80,6 +80,7 @@ final class Quoting {
     LadderChange place(Pair pair, Request quote, Ladder asked) {
         start(Cause.QUOTE, quote.account, pair);
         int owner = levels.open(quote.account, pair.id());
+        levels.noteQuote(owner, Quotes.number(quote));
         for (Side side : SIDES) {
             change.release(side, Quotes.locked(quote, side));
             removeUnwanted(pair, owner, side, asked);

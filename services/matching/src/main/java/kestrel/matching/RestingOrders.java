@@ -30,6 +30,11 @@ final class RestingOrders {
         return isLevel(order) ? levels.quoteId(order) : books.clientOrderId(order);
     }
 
+    /** See {@link kestrel.protocol.LastQuotes}. */
+    long lastQuote(int order) {
+        return isLevel(order) ? levels.lastQuote(books.account(order), books.pair(order), order) : 0;
+    }
+
     long lockOf(Pair pair, int order) {
         return pair.paid(books.side(order), books.price(order), books.open(order));
     }
@@ -73,6 +78,7 @@ final class RestingOrders {
         trade.makerAccount = books.account(maker);
         trade.makerOrder = id(maker);
         trade.makerIsLevel = isLevel(maker);
+        trade.lastQuotes.maker = lastQuote(maker);
         trade.makerTotal = books.total(maker);
         trade.makerPostOnly = Traits.has(books.traits(maker), Traits.POST_ONLY);
     }

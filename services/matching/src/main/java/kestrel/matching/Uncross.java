@@ -79,6 +79,7 @@ final class Uncross {
                 books.total(taker));
         resting.setMaker(trade, maker);
         trade.takerIsLevel = resting.isLevel(taker);
+        trade.lastQuotes.taker = resting.lastQuote(taker);
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
         trade.quantity = lots;
         trade.makerLimit = books.price(maker);

@@ -57,6 +57,7 @@ final class ReferenceShard {
         long value;
         long locked;
         boolean level;
+        long lastQuote;
 
         Order(Request request) {
             account = request.account;
@@ -409,6 +410,7 @@ final class ReferenceShard {
         trade.makerOrder = maker.id;
         trade.makerIsLevel = maker.level;
         trade.takerIsLevel = taker.level;
+        trade.lastQuotes.set(maker.lastQuote, taker.lastQuote);
         trade.makerTotal = maker.total;
         trade.makerPostOnly = maker.tif == TimeInForce.POST_ONLY;
         trade.price = price;
@@ -496,6 +498,7 @@ final class ReferenceShard {
                 isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
             }
         }
+        levels(change).forEach(level -> level.lastQuote = level.id == Quotes.number(quote) ? 0 : Quotes.number(quote));
         write(change);
         return isTripped ? Outcome.PROTECTION_TRIPPED : Outcome.APPLIED;
     }

@@ -210,6 +210,18 @@ class FixGapTest extends FixScene {
     }
 
     @Test
+    void andSoAreItsFillsInTheGap() {
+        ann.send(quote(1, 1, 10)).sync();
+        ann.logOut();
+        ScriptedFirm other = firm("OTHER").logOn(1, "");
+        other.send(quote(2, 1, 10)).sync();
+        bobSells(1, 10);
+        outlastLogs();
+
+        ann.logOn(0, "").expectOnly("148=gap", "148=gap_closed");
+    }
+
+    @Test
     void aGapDoesNotBringBackALadderThatTheSessionHasSeenReplaced() {
         ann.send(buy("a", 2, 1, 5)).send(quote(1, 1, 10)).sync();
         firm("OTHER").logOn(1, "").send(quote(2, 1, 10)).sync();

@@ -100,6 +100,22 @@ class FixLaddersTest extends FixScene {
     }
 
     @Test
+    void norIsAFillThatSuchALevelHadWhileTheSessionWasLoggedOut() {
+        ann.send(quote(1, 1, 10)).sync();
+        ann.logOn(0, "|141=Y|9002=2").sync();
+        other.send(quote(2, 1, 10)).sync();
+        ann.send(buy("later", 2, 1, 1)).sync();
+        ann.logOut();
+        bobSells(1, 10);
+
+        ann.logOn(0, "|141=Y");
+
+        assertThat(List.of(ann, other))
+                .map(firm -> firm.sync().stream().anyMatch(each -> ScriptedFirm.has(each, "150=F|37=1.B.10")))
+                .containsExactly(false, true);
+    }
+
+    @Test
     void aLadderIsCountedAlthoughItsLevelsEndWhileTheyAreListed() {
         String entries = LongStream.range(11, 31)
                 .mapToObj(price -> "|299=" + price + "|55=A|132=" + price + "|134=2")

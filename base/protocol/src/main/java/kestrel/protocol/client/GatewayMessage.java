@@ -26,7 +26,7 @@ public sealed interface GatewayMessage {
             case Reattach.TYPE -> new Reattach(in.count());
             case Synced.TYPE -> new Synced(in.varint());
             case Gap.TYPE -> new Gap(in.count(), in.i64(), in.i64());
-            case Missed.TYPE -> new Missed(in.count(), in.i64(), in.list(MissedFill::read));
+            case Missed.TYPE -> Missed.read(in);
             case Notices.TYPE -> new Notices(in.signed(), in.i32(), in.i64(), LaneEvent.readAll(in));
             default -> null;
         };
@@ -114,6 +114,17 @@ public sealed interface GatewayMessage {
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(shard).i64(stamp).list(fills, MissedFill::write);
+            fills.forEach(fill -> out.varint(fill.lastQuote()));
+        }
+
+        private static Missed read(Decoder in) {
+            int shard = in.count();
+            long stamp = in.i64();
+            // Gateways of 0.6.0 send nothing after the list.
+            List<MissedFill> fills = in.list(MissedFill::read).stream()
+                    .map(fill -> in.hasRemaining() ? fill.withLastQuote(in.varint()) : fill)
+                    .toList();
+            return new Missed(shard, stamp, fills);
         }
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param filledValue see {@link OrderState#filledValue}
  * @param uncrossMicros the time of a trade of an uncross, and zero for any other
  * @param level whether the order is a level of the quote that has the id
+ * @param lastQuote see {@link kestrel.protocol.LastQuotes}
  */
 public record MissedFill(
         long account,
@@ -33,7 +34,8 @@ public record MissedFill(
         long filled,
         long filledValue,
         long uncrossMicros,
-        boolean level) {
+        boolean level,
+        long lastQuote) {
     private static final Side[] SIDES = Side.values();
 
     public static MissedFill of(LedgerTrade trade, Side side) {
@@ -55,7 +57,8 @@ public record MissedFill(
                 order.filled(),
                 order.filledValue(),
                 trade.uncrossMicros,
-                maker ? trade.makerIsLevel : trade.takerIsLevel);
+                maker ? trade.makerIsLevel : trade.takerIsLevel,
+                maker ? trade.lastQuotes.maker : trade.lastQuotes.taker);
     }
 
     /** As the fill left it, without its label. Null if the ledger does not have its totals. */
@@ -63,6 +66,7 @@ public record MissedFill(
         return filled == 0 ? null : new OrderState("", limit, total, filled, filledValue);
     }
 
+    /** Leaves out {@link #lastQuote}. */
     void write(Encoder out) {
         out.varint(account).varint(clientOrderId).varint(pair).varint(pairSeq).varint(tradeSeq);
         out.code(side)
@@ -95,6 +99,28 @@ public record MissedFill(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.flag());
+                in.flag(),
+                0);
+    }
+
+    MissedFill withLastQuote(long number) {
+        return new MissedFill(
+                account,
+                clientOrderId,
+                pair,
+                pairSeq,
+                tradeSeq,
+                side,
+                maker,
+                price,
+                quantity,
+                fee,
+                limit,
+                total,
+                filled,
+                filledValue,
+                uncrossMicros,
+                level,
+                number);
     }
 }

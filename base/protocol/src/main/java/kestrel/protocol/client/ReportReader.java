@@ -46,6 +46,10 @@ public final class ReportReader {
     public boolean madeTrade;
     public long uncrossMicros;
     public boolean makerIsLevel;
+
+    /** Only for a level. See {@link kestrel.protocol.LastQuotes}. */
+    public long lastQuote;
+
     public final LadderChange ladder = new LadderChange();
 
     private boolean levelIsNext;
@@ -132,7 +136,10 @@ public final class ReportReader {
             ladder.read(blob);
             return ReportRecord.LADDER;
         }
-        levelIsNext |= kind == ReportRecord.LEVEL_KIND;
+        if (kind == ReportRecord.LEVEL_KIND) {
+            levelIsNext = true;
+            lastQuote = blob.hasRemaining() ? blob.varint() : 0;
+        }
         if (kind == ReportRecord.DETAIL_KIND) {
             int code = blob.u8();
             detail = code < Detail.values().length ? Detail.values()[code] : null;

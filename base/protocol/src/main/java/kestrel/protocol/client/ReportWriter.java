@@ -81,7 +81,7 @@ public final class ReportWriter {
             return;
         }
         nameCause(result);
-        markLevel(result.trade.makerIsLevel);
+        markLevel(result.trade.makerIsLevel, result.trade.lastQuotes.maker);
         state(OrderState.OF_MAKER, result.states.maker);
         Trade trade = result.trade;
         TradeTotals totals = trade.totals;
@@ -107,7 +107,9 @@ public final class ReportWriter {
                         : new OrderState("", later.price, later.quantity, totals.takerFilled, totals.takerValue);
         Side side = maker ? later.side.opposite() : later.side;
         nameCause(result);
-        markLevel(maker ? trade.makerIsLevel : trade.takerIsLevel);
+        markLevel(
+                maker ? trade.makerIsLevel : trade.takerIsLevel,
+                maker ? trade.lastQuotes.maker : trade.lastQuotes.taker);
         state(OrderState.OF_MAKER, after);
         int firstByte = ReportRecord.MAKER_FILL.firstByte(side) | ReportRecord.WITH_TOTAL | ReportRecord.IN_UNCROSS;
         fill(firstByte, trade, maker ? trade.makerFee : trade.takerFee);
@@ -132,9 +134,10 @@ public final class ReportWriter {
         later(scratch);
     }
 
-    private void markLevel(boolean isLevel) {
+    private void markLevel(boolean isLevel, long lastQuote) {
         if (isLevel) {
-            later(scratch.clear().u8(ReportRecord.LEVEL_KIND));
+            scratch.clear().u8(ReportRecord.LEVEL_KIND);
+            later(lastQuote == 0 ? scratch : scratch.varint(lastQuote));
         }
     }
 

@@ -142,7 +142,7 @@ public final class LedgerReader {
         trade.makerAccount = in.varint();
         trade.makerOrder = in.varint();
         trade.makerTotal = in.varint();
-        trade.price = in.varint();
+        trade.price = trade.lastQuotes.readWithPrice(in);
         trade.quantity = in.varint();
         trade.baseUnits = in.varint();
         trade.quoteUnits = in.varint();

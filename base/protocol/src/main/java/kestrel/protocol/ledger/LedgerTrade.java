@@ -1,5 +1,6 @@
 package kestrel.protocol.ledger;
 
+import kestrel.protocol.LastQuotes;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
@@ -58,6 +59,7 @@ public final class LedgerTrade {
     public long takerFee;
 
     public final TradeTotals totals = new TradeTotals();
+    public final LastQuotes lastQuotes = new LastQuotes();
 
     /** If so, both orders were resting, the later counts as the taker, and both paid the maker's fee. */
     public boolean inUncross;
@@ -97,6 +99,7 @@ public final class LedgerTrade {
         takerTotal = taker.quantity;
         takerFee = trade.takerFee;
         totals.set(trade.totals);
+        lastQuotes.set(trade.lastQuotes.maker, trade.lastQuotes.taker);
         inUncross = trade.inUncross;
         makerLimit = inUncross ? trade.makerLimit : price;
         uncrossMicros = inUncross ? trade.uncrossMicros : 0;

@@ -80,7 +80,11 @@ public final class LedgerWriter {
             out.varint(trade.takerLimit).varint(trade.takerTotal);
         }
         out.varint(trade.makerAccount).varint(trade.makerOrder).varint(trade.makerTotal);
-        out.varint(trade.price).varint(trade.quantity).varint(trade.baseUnits).varint(trade.quoteUnits);
+        trade.lastQuotes
+                .writeWithPrice(trade.price, out)
+                .varint(trade.quantity)
+                .varint(trade.baseUnits)
+                .varint(trade.quoteUnits);
         out.varint(trade.makerFee).varint(trade.takerFee);
         trade.totals.write(totalsFlags, out);
         if (trade.inUncross) {

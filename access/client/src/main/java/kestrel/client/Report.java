@@ -74,6 +74,8 @@ public final class Report {
     public boolean level;
     /** In ticks. */
     public long levelPrice;
+    /** For a level's fill: the number of the last quote that asked for the level, unless that is the level's id. Otherwise zero. */
+    public long lastQuote;
 
     /** Whether this answers, or is the requester's side of, a request offered to this client. If so it has a tag. */
     public boolean own;
@@ -137,6 +139,7 @@ public final class Report {
         copy.lockedBase = lockedBase;
         copy.level = level;
         copy.levelPrice = levelPrice;
+        copy.lastQuote = lastQuote;
         copy.own = own;
         copy.tag = tag;
         copy.firstResult = firstResult;
@@ -184,6 +187,7 @@ public final class Report {
         lockedBase = 0;
         level = false;
         levelPrice = 0;
+        lastQuote = 0;
         own = false;
         tag = 0;
         firstResult = false;

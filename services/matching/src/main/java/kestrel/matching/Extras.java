@@ -92,6 +92,16 @@ final class Extras {
         return OrderState.valueAfter(filledBefore, value, trade.price, trade.quantity);
     }
 
+    boolean endsAtOverflow() {
+        return rules.endAtOverflow();
+    }
+
+    long filledValue(long account, long clientOrderId, int traits, long filled) {
+        return Traits.has(traits, Traits.TRACKED)
+                ? notes.filledValue(notes.find(account, clientOrderId))
+                : plainFills.value(account, clientOrderId, filled);
+    }
+
     OrderState describe(long account, long clientOrderId, long price, long total, long open) {
         int note = notes.find(account, clientOrderId);
         long filled = total - open;

@@ -456,6 +456,16 @@ final class Matcher {
                     endOrder(request, Outcome.SELF_TRADE);
                     return;
                 }
+                continue;
+            }
+            lots = Math.min(lots, maker.tradableLots());
+            // A new order trades at most once with all the money that there is, and that fits.
+            if (request.action == Action.REPLACE) {
+                lots = Math.min(lots, lotsBeforeOverflow(request, maker.price));
+            }
+            if (lots == 0) {
+                endOrder(request, Outcome.OVERFLOW);
+                return;
             } else if (breakers.admit(pair, maker.price)) {
                 fill(pair, request, maker, lots);
             } else {
@@ -468,6 +478,8 @@ final class Matcher {
             endOrder(request, Outcome.FILLED);
         } else if (mayRest && PriceLimits.isBeyond(side, limit, collar)) {
             endOrder(request, Outcome.PRICE_COLLAR);
+        } else if (mayRest && lotsBeforeOverflow(request, limit) == 0) {
+            endOrder(request, Outcome.OVERFLOW);
         } else if (mayRest) {
             rest(pair, request);
         } else {
@@ -503,7 +515,20 @@ final class Matcher {
                 return;
             }
         }
-        overlap.onJoined(rest(pair, request));
+        if (lotsBeforeOverflow(request, limit) == 0) {
+            endOrder(request, Outcome.OVERFLOW);
+        } else {
+            overlap.onJoined(rest(pair, request));
+        }
+    }
+
+    /** For the order being matched. */
+    private long lotsBeforeOverflow(Request request, long price) {
+        if (!hasTraded(request) || !rules.endAtOverflow()) {
+            return Long.MAX_VALUE;
+        }
+        long value = extras.filledValue(request.account, request.order(), traits, request.quantity - openLots);
+        return OrderState.lotsBeforeOverflow(value, price);
     }
 
     private int rest(Pair pair, Request request) {
@@ -604,6 +629,10 @@ final class Matcher {
                 results.makerState(makerState);
             }
             results.done(Subject.MAKER, side.opposite(), Outcome.FILLED, 0);
+        } else if (OrderState.lotsBeforeOverflow(makerValue, price) == 0 && maker.endsAtOverflow()) {
+            results.makerState(maker.read(maker.slot).describe());
+            results.done(Subject.MAKER, side.opposite(), Outcome.OVERFLOW, maker.lock(pair));
+            maker.discard();
         }
         if (trade.makerIsLevel) {
             protection.onFill(trade.makerAccount, pair, trade, nowMicros, !isFok(request));
@@ -699,7 +728,7 @@ final class Matcher {
             if (trades + ownOrders == mostVisits || mayExpireFirst(maker) || !countMaker(own)) {
                 return Outcome.WORK_LIMIT;
             }
-            missing -= own ? 0 : books.open(maker);
+            missing -= own ? 0 : makers.read(maker).tradableLots();
             if (missing <= 0) {
                 return Outcome.FILLED;
             }

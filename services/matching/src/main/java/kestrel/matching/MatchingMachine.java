@@ -82,7 +82,7 @@ public final class MatchingMachine implements DerivedMachine {
         breakers = new Breakers(added, limits, rules);
         phases = new Phases(added, pairs, results);
         Overlap overlap = new Overlap(added, books, budget);
-        quoted = new QuotedLevels(added);
+        quoted = new QuotedLevels(memory, rules);
         RestingOrder resting = new RestingOrder(books, extras, quoted);
         Memory latest = memory.addedIn(Rulebook.V0_7);
         publicIds = new PlaceNames(latest, rules);

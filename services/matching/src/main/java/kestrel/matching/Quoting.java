@@ -97,6 +97,7 @@ final class Quoting {
         firm = quote.get(OrderField.FIRM);
         placed = 0;
         int owner = levels.open(quote.account, pair.id());
+        levels.noteQuote(owner, Quotes.number(quote));
         for (Side side : SIDES) {
             change.release(side, Quotes.locked(quote, side));
             removeUnwanted(pair, owner, side, asked);

@@ -82,6 +82,11 @@ final class RestingOrder {
         return isLevel() ? quoted.quoteId(slot) : key;
     }
 
+    /** See {@link kestrel.protocol.LastQuotes}. */
+    long lastQuote() {
+        return isLevel() ? quoted.lastQuote(account, pair, slot) : 0;
+    }
+
     long rates() {
         return has(Traits.FEE_CLASS) ? books.rates(slot) : FeeRates.OF_PAIR;
     }
@@ -103,6 +108,23 @@ final class RestingOrder {
         return open < total && extras.keepsTotals();
     }
 
+    /**
+     * How many of its open lots can trade before its value overflows. One that has no room for any, as after an uncross, trades as if
+     * it had, since a maker can end only after a trade.
+     */
+    long tradableLots() {
+        if (open == total || !endsAtOverflow()) {
+            return open;
+        }
+        long room = OrderState.lotsBeforeOverflow(extras.filledValue(account, key, traits, total - open), price);
+        return room == 0 ? open : Math.min(open, room);
+    }
+
+    /** A level's price never changes and it never grows, so its value fits as its lock did. */
+    boolean endsAtOverflow() {
+        return extras.endsAtOverflow() && !isLevel();
+    }
+
     OrderState describe() {
         return extras.describe(account, key, price, total, open);
     }
@@ -118,6 +140,7 @@ final class RestingOrder {
         trade.makerAccount = account;
         trade.makerOrder = id();
         trade.makerIsLevel = isLevel();
+        trade.lastQuotes.maker = lastQuote();
         trade.makerTotal = total;
         trade.makerRates = rates();
         trade.makerPostOnly = has(Traits.POST_ONLY);

@@ -81,6 +81,7 @@ final class Uncross {
                 taker.total);
         maker.make(trade);
         trade.takerIsLevel = taker.isLevel();
+        trade.lastQuotes.taker = taker.lastQuote();
         trade.tradeSeq = pairs.nextTradeSeq(pair.id());
         trade.quantity = lots;
         trade.makerLimit = maker.price;

@@ -66,6 +66,7 @@ final class ReferenceShard {
         long value;
         long locked;
         boolean level;
+        long lastQuote;
         /** Zero while it has no place. */
         long publicId;
 
@@ -673,6 +674,7 @@ final class ReferenceShard {
         trade.makerOrder = maker.id;
         trade.makerIsLevel = maker.level;
         trade.takerIsLevel = taker.level;
+        trade.lastQuotes.set(maker.lastQuote, taker.lastQuote);
         trade.makerTotal = maker.total;
         trade.makerPostOnly = maker.tif == TimeInForce.POST_ONLY;
         trade.price = price;
@@ -767,6 +769,7 @@ final class ReferenceShard {
                 isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
             }
         }
+        levels(change).forEach(level -> level.lastQuote = level.id == Quotes.number(quote) ? 0 : Quotes.number(quote));
         write(change);
         Outcome otherwise = isShutOut(quote) ? Outcome.STALE : Outcome.APPLIED;
         return isTripped ? Outcome.PROTECTION_TRIPPED : ended != null ? ended : otherwise;

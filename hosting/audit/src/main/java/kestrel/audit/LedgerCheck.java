@@ -212,8 +212,8 @@ final class LedgerCheck {
         Predicate<Pair> allows =
                 terms -> (terms.state() == PairState.OPEN || (trade.inUncross && terms.state() == PairState.POST_ONLY))
                         && (fit == null || hasAmountsOf(terms, trade));
-        // Since the release whose trades have totals, a shard holds every partition's orders to the pair's state.
-        if ((knewOfStops || trade.totals.areKnown()) && oldest(listed, since, allows) == null) {
+        // Shards now hold every partition's orders to the pair's state, but the ledger does not show since when.
+        if (knewOfStops && oldest(listed, since, allows) == null) {
             found.add("was made while the pair was " + Words.of((fit == null ? listed : fit).terms.state()));
         }
         // An order that was open before the freeze can trade until its cancel comes: in an uncross, or as a stop.

@@ -112,7 +112,7 @@ final class OperationCheck {
         return onePartition;
     }
 
-    /** Other partitions hear of a freeze a moment later, so only the batches of partition 0 are held to its stamp. Up to 0.6.0 so with a halt. */
+    /** Other partitions hear of a halt or a freeze a moment later, so only the batches of partition 0 are held to its stamp. */
     static boolean knowsAtOnce(long stamp) {
         return Stamp.partition(stamp) == 0;
     }

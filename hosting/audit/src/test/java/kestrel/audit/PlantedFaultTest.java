@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -338,11 +337,7 @@ class PlantedFaultTest {
         };
 
         assertThat(violations.apply(0L)).isEmpty();
-        assertThat(violations.apply(1L))
-                .startsWith(
-                        "ledger: trade 1 of AAA-USD was made while the pair was halted",
-                        "ledger: trade 2 of AAA-USD has other amounts or fees than the pair's terms give")
-                .allMatch(found -> found.contains("other amounts or fees") || found.endsWith("was halted"));
+        assertThat(violations.apply(1L)).isNotEmpty().allMatch(found -> found.contains("other amounts or fees"));
     }
 
     @Test
@@ -391,14 +386,13 @@ class PlantedFaultTest {
         assertThat(checkLedger(stopped.apply(false), 1, advised).passed()).isTrue();
         assertThat(checkLedger(stopped.apply(false), 1, advised - Stamp.at(1)).passed())
                 .isFalse();
-        // Another partition may not have heard of the freezes, but the shard had heard of the halt.
-        long prompt = doubtful.trades() - doubtful.doubtful();
-        assertThat(checkLedger(stopped.apply(true), 2).violationCount()).isEqualTo(certain.trades() + prompt);
+        // Another partition may have accepted them, and not have heard.
+        assertThat(checkLedger(stopped.apply(true), 2).doubtful()).isEqualTo(doubtful.doubtful());
     }
 
     @Test
-    void anotherPartitionHasAMomentToHearOfAFreezeAndNoneForAHalt() {
-        BiFunction<Boolean, Long, Doctored> lasting = (halted, micros) -> ledger(log -> {
+    void anotherPartitionHasAMomentToHearOfAHaltAndItsLaterTradesAreInDoubt() {
+        Function<Long, Doctored> lasting = micros -> ledger(log -> {
             int first = firstTrades(log);
             Doctored.Entry trades = log.get(first);
             // It may have been away for an hour.
@@ -413,18 +407,12 @@ class PlantedFaultTest {
             Encoder terms = new Encoder();
             LedgerWriter halts = new LedgerWriter().wrap(terms, SHARDS);
             TestVenue.LISTING.pairs().forEach(pair -> halts.pair(pair.withState(PairState.HALTED)));
-            Operation[] freezes = IntStream.rangeClosed(1, TestVenue.ACCOUNTS)
-                    .mapToObj(account -> new SetFrozen(account, true))
-                    .toArray(Operation[]::new);
-            log.add(
-                    first,
-                    halted ? new Doctored.Entry(trades.stamp(), terms, trades.cursor()) : operations(trades, freezes));
+            log.add(first, new Doctored.Entry(trades.stamp(), terms, trades.cursor()));
         });
 
-        AuditReport slow = checkLedger(lasting.apply(false, 3_000_000L), 2);
+        AuditReport slow = checkLedger(lasting.apply(3_000_000L), 2);
 
-        assertThat(checkLedger(lasting.apply(true, 0L), 2).violations()).anyMatch(said -> said.contains("was halted"));
-        assertThat(checkLedger(lasting.apply(false, 500_000L), 2).passed()).isTrue();
+        assertThat(checkLedger(lasting.apply(500_000L), 2).passed()).isTrue();
         assertThat(slow.result()).isEqualTo(AuditReport.Result.NOT_CHECKED);
         assertThat(slow.doubtful()).isPositive().isLessThan(slow.trades());
     }

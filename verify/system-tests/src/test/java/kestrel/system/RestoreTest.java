@@ -148,8 +148,8 @@ class RestoreTest {
                 cutArchive("funds-1", Long.parseLong(column(before.get(1), TIME)));
                 int pair = listing.pairs().getFirst().id();
                 client.send(new Request().limit(account, 999_998, pair, Side.BUY, TimeInForce.GTC, 10_000, 100), 0);
-                client.send(
-                        new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.GTC, 10_000, 100), 0);
+                Request sell = new Request().limit(account + 2, 999_999, pair, Side.SELL, TimeInForce.IOC, 10_000, 100);
+                client.send(sell.with(RequestOptions.NONE.withOnce()), 0);
                 TestCluster.await(() -> client.fate(account + 2, 999_999).outcome() != null);
                 client.transfer(new TransferBatch("payout", List.of(new Call.Transfers.Row(account, 0, -1))), _ -> {});
             }

@@ -7,9 +7,11 @@ import kestrel.client.BlockingClient;
 import kestrel.cluster.ClusterFolder;
 import kestrel.history.Search;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListPair;
@@ -43,7 +45,7 @@ record Aftermath(ClusterFolder folder, BlockingClient client, Venue venue) {
     private long lastGivenReference(int pair) {
         long[] last = {0};
         try (History history = Clients.history(folder)) {
-            history.now()
+            history.now(Accounts.range(Listing.FEE_ACCOUNT, Listing.FEE_ACCOUNT))
                     .readLedger(
                             Search.of(Search.Topic.OPERATIONS, 0, 0),
                             page -> page.forEachRecord((_, _, record) -> {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import kestrel.cluster.Progress;
 import kestrel.history.Page;
 import kestrel.history.RequestSearch;
@@ -16,12 +17,16 @@ import kestrel.pipeline.spec.ClusterSpec;
  * @param unknownBefore the stamp from which every request has been searched, or zero if all in the period have
  */
 record ArchivedRequests(List<Page.Found> slices, long unknownBefore) {
-    /** It looks in every partition, since a split moves accounts. */
+    /** It looks in every partition that has had the account, and needs no other. */
     static ArchivedRequests find(History.Moment now, Search search) {
         Progress progress = new Progress("searching the archived requests, which --from and --to shorten", 0);
         List<Page.Found> slices = new ArrayList<>();
         long unknownBefore = 0;
-        for (int partition = 0; partition < now.listing().partitions(); partition++) {
+        int[] partitions = IntStream.rangeClosed(0, now.listing().splits().size())
+                .map(splits -> now.listing().partitionOf(search.owner(), splits))
+                .distinct()
+                .toArray();
+        for (int partition : partitions) {
             ArchivedRequests part = findIn(now, partition, search, progress);
             slices.addAll(part.slices);
             unknownBefore = Math.max(unknownBefore, part.unknownBefore);

@@ -19,10 +19,19 @@ class AbsentPartitionCommandsTest {
             cluster.trade(200);
             String trades = cluster.succeed("trades");
             String statement = cluster.succeed("statement", "--account=2");
+            String[] trade = trades.lines()
+                    .skip(1)
+                    .map(row -> row.split(",", -1))
+                    .filter(row -> Long.parseLong(row[2]) % 2 == 0)
+                    .findFirst()
+                    .orElseThrow();
+            String[] makersOrder = {"--account=" + trade[2], "--order=" + trade[3]};
+            String history = cluster.succeed("history", makersOrder);
             cluster.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
 
             assertThat(cluster.succeed("trades")).isEqualTo(trades);
             assertThat(cluster.succeed("statement", "--account=2")).isEqualTo(statement);
+            assertThat(cluster.succeed("history", makersOrder)).isEqualTo(history);
             cluster.succeed("pair state", "BTC-USD", "halted");
             cluster.succeed("account freeze", "2");
             assertThat(cluster.succeed("operations")).contains("halted");

@@ -69,7 +69,7 @@ public final class Relocations {
         Enrolment successor = wanted.successor();
         return leaders.relocations().contains(wanted)
                 || mesh.whereabouts()
-                        .incarnation(successor.name())
+                        .tenure(successor.name())
                         .address()
                         .equals(new Address(successor.host(), successor.port()).toString());
     }

@@ -129,7 +129,7 @@ final class MarkKeeper implements ArchiveMark {
                 isPromoted ? sites.sinceMicros() : 0,
                 cluster.members(Role.FUNDS).stream()
                         .filter(peer -> peer.partition() == member.partition())
-                        .map(peer -> new WatchMark.Move(peer.name(), whereabouts.incarnation(peer.name())))
+                        .map(peer -> new WatchMark.Move(peer.name(), whereabouts.tenure(peer.name())))
                         .toList());
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.log.Folder;
 import kestrel.log.ForeignDataException;
-import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.protocol.Enrolment;
@@ -51,7 +51,7 @@ public final class SpareMachine implements MemberReplacement.Starter {
     }
 
     @Override
-    public String start(Enrolment member, Placement logged, Incarnation incarnation) {
+    public String start(Enrolment member, Placement logged, Tenure tenure) {
         String name = member.name();
         try {
             List<ProcessSpec> all = withMoved(member, logged);
@@ -60,7 +60,7 @@ public final class SpareMachine implements MemberReplacement.Starter {
             }
             if (!folder.members().contains(find(member, all))) {
                 FolderEdits.setMembers(folder, all);
-            } else if (hasFilesOf(name, incarnation)) {
+            } else if (hasFilesOf(name, tenure)) {
                 return "its files are there, so it was only stopped; run kestrel up";
             }
             Optional<String> failure = processes.exitCause(name);
@@ -72,13 +72,13 @@ public final class SpareMachine implements MemberReplacement.Starter {
     }
 
     /** Those from before a replacement are only an old disk. */
-    private boolean hasFilesOf(String name, Incarnation incarnation) {
+    private boolean hasFilesOf(String name, Tenure tenure) {
         Path data = folder.dataDir(name);
         return Files.exists(data.resolve("log"))
                 && Relocations.read(new Folder(
                                 new FolderDisk(data), "", folder.file().id()))
-                        .incarnation(name)
-                        .equals(incarnation);
+                        .tenure(name)
+                        .equals(tenure);
     }
 
     /** This host's cluster file may lack the member's whole partition. */

@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -26,7 +26,7 @@ record WatchMark(
         ArchiveSpot spot,
         long promotedMicros,
         List<Move> moves) {
-    record Move(String member, Incarnation to) {}
+    record Move(String member, Tenure to) {}
 
     static WatchMark read(Decoder in) {
         return new WatchMark(
@@ -36,7 +36,7 @@ record WatchMark(
                 in.text(),
                 ArchiveSpot.read(in),
                 in.varint(),
-                in.list(item -> new Move(item.text(), Incarnation.read(item))));
+                in.list(item -> new Move(item.text(), Tenure.read(item))));
     }
 
     Encoder encode() {
@@ -51,12 +51,12 @@ record WatchMark(
 
     /** Whether the latest move that any of the marks knows of has given the member's name to another machine. */
     boolean isReplacedIn(List<WatchMark> marks) {
-        List<Incarnation> known = marks.stream()
+        List<Tenure> known = marks.stream()
                 .flatMap(mark -> mark.moves.stream())
                 .filter(move -> move.member.equals(member))
                 .map(Move::to)
                 .toList();
-        long latest = known.stream().mapToLong(Incarnation::number).max().orElse(0);
+        long latest = known.stream().mapToLong(Tenure::number).max().orElse(0);
         return known.stream()
                 .anyMatch(turn -> turn.number() == latest
                         && !turn.address().isEmpty()

@@ -131,7 +131,7 @@ class LostMemberTest {
                         new FolderDisk(cluster.folder.dataDir(name)),
                         "",
                         cluster.folder.file().id());
-                assertThat(Relocations.read(data).incarnation("funds-5").address())
+                assertThat(Relocations.read(data).tenure("funds-5").address())
                         .startsWith("0.0.0.0:");
             }
         }

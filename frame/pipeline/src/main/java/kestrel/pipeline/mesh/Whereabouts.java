@@ -27,13 +27,13 @@ public record Whereabouts(
     public static final Whereabouts NONE = of(List.of());
 
     /** One machine's turn as a member. The address is empty for one that is where the cluster files say. */
-    public record Incarnation(long number, String address) {
+    public record Tenure(long number, String address) {
         public void write(Encoder out) {
             out.varint(number).text(address);
         }
 
-        public static Incarnation read(Decoder in) {
-            return new Incarnation(in.varint(), in.text());
+        public static Tenure read(Decoder in) {
+            return new Tenure(in.varint(), in.text());
         }
     }
 
@@ -68,8 +68,8 @@ public record Whereabouts(
         return new Whereabouts(both.history, both.version, both.enrolled, both.relocations, Map.copyOf(counts));
     }
 
-    public Incarnation incarnation(String member) {
-        return new Incarnation(moves.getOrDefault(member, 0L), addressOf(member));
+    public Tenure tenure(String member) {
+        return new Tenure(moves.getOrDefault(member, 0L), addressOf(member));
     }
 
     /** Most venues move nothing. */
@@ -125,7 +125,7 @@ public record Whereabouts(
     }
 
     private long movesUntil(String member, String address) {
-        Incarnation known = incarnation(member);
+        Tenure known = tenure(member);
         return known.number + (known.address.equals(address) ? 0 : 1);
     }
 

@@ -15,7 +15,7 @@ import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.stream.QuorumView;
 import kestrel.platform.Agent;
@@ -51,7 +51,7 @@ public final class Consensus {
     private long handOverBy;
     private long timedCommit;
 
-    private List<Incarnation> incarnations;
+    private List<Tenure> tenures;
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -73,7 +73,7 @@ public final class Consensus {
         election = new Election(group, couldServe);
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
-        incarnations = group.incarnations();
+        tenures = group.tenures();
         Mesh mesh = group.host.mesh();
         mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
         mesh.on(MessageType.STANDING, (from, message) -> {
@@ -270,14 +270,14 @@ public final class Consensus {
      * as may any word to a member that had no moves on its disk.
      */
     private void followOwnMove() {
-        List<Incarnation> before = incarnations;
-        incarnations = group.incarnations();
+        List<Tenure> before = tenures;
+        tenures = group.tenures();
         if (recovery == null && log != null && group.restsOnOneWord) {
             group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
         }
         if ((group.restsOnOneWord || group.mayLackMoves())
-                ? !incarnations.equals(before)
-                : !incarnations.get(group.self).equals(before.get(group.self))) {
+                ? !tenures.equals(before)
+                : !tenures.get(group.self).equals(before.get(group.self))) {
             stepDown("it has been replaced");
             follower = null;
             recovery = Recovery.afterStart(group, store);
@@ -330,7 +330,7 @@ public final class Consensus {
                             group.isRefilling() || tail.position() == 0,
                             leader != null,
                             !group.isSuccessor(member),
-                            group.incarnations())
+                            group.tenures())
                     .write(from.begin(MessageType.STANDING).varint(message.varint()));
             from.send();
         }

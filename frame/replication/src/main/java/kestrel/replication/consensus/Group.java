@@ -62,7 +62,7 @@ public final class Group {
     private long lastStamp;
     private long quietSince;
     private Whereabouts whereabouts = Whereabouts.NONE;
-    private List<Whereabouts.Incarnation> incarnations = List.of();
+    private List<Whereabouts.Tenure> tenures = List.of();
 
     public record Peer(int index, Link link) {}
 
@@ -128,7 +128,7 @@ public final class Group {
 
     /** Whether that member's machine has taken another's place, and is not known to have recovered in it. */
     boolean isSuccessor(int member) {
-        return incarnations().get(member).number() != recoveredAs[member];
+        return tenures().get(member).number() != recoveredAs[member];
     }
 
     /** Blocks until it is durable. */
@@ -140,7 +140,7 @@ public final class Group {
     /** Blocks until it is durable, if it is news. */
     void onRecovered(int member) {
         if (isSuccessor(member)) {
-            recoveredAs[member] = incarnations().get(member).number();
+            recoveredAs[member] = tenures().get(member).number();
             record(term, votedFor);
         }
     }
@@ -180,18 +180,18 @@ public final class Group {
     }
 
     /** Which machine this member takes each of the three to be. */
-    List<Whereabouts.Incarnation> incarnations() {
+    List<Whereabouts.Tenure> tenures() {
         Whereabouts now = host.mesh().whereabouts();
-        if (incarnations.isEmpty() || !now.equals(whereabouts)) {
-            incarnations = names.stream().map(now::incarnation).toList();
+        if (tenures.isEmpty() || !now.equals(whereabouts)) {
+            tenures = names.stream().map(now::tenure).toList();
         }
         whereabouts = now;
-        return incarnations;
+        return tenures;
     }
 
     /** How often this member's name is known to have moved. Another machine may have voted under it since that was lower. */
     public long ownMoves() {
-        return incarnations().get(self).number();
+        return tenures().get(self).number();
     }
 
     public int indexOf(Link link) {

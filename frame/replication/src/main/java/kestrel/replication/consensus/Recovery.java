@@ -9,7 +9,7 @@ import kestrel.log.Block;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.MessageType;
-import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
@@ -35,10 +35,10 @@ public final class Recovery {
             boolean refilling,
             boolean leads,
             boolean knowsAsker,
-            List<Incarnation> members) {
+            List<Tenure> members) {
         void write(Encoder out) {
             tail.write(out.varint(term));
-            times.write(out).flag(refilling).flag(leads).flag(knowsAsker).list(members, Incarnation::write);
+            times.write(out).flag(refilling).flag(leads).flag(knowsAsker).list(members, Tenure::write);
         }
 
         static Standing read(Decoder in) {
@@ -49,7 +49,7 @@ public final class Recovery {
                     in.flag(),
                     in.flag(),
                     in.flag(),
-                    in.list(Incarnation::read));
+                    in.list(Tenure::read));
         }
     }
 
@@ -147,7 +147,7 @@ public final class Recovery {
             }
         }
         // Such an answer is a replaced machine's, or that of a member which could still go on with one.
-        standings.values().removeIf(standing -> !standing.members().equals(group.incarnations()));
+        standings.values().removeIf(standing -> !standing.members().equals(group.tenures()));
         if (group.isRefilling()) {
             // This may be a successor that nobody has told so, whom the others answer though they dial the old machine.
             standings.keySet().removeIf(member -> !group.host.mesh().isDialledBy(group.name(member)));

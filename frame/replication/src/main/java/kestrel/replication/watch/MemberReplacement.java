@@ -10,7 +10,7 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
-import kestrel.pipeline.mesh.Whereabouts.Incarnation;
+import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -42,7 +42,7 @@ public final class MemberReplacement {
         String obstacle(Enrolment member, Placement logged);
 
         /** Returns why it has not started, or an empty text. */
-        String start(Enrolment member, Placement logged, Incarnation incarnation);
+        String start(Enrolment member, Placement logged, Tenure tenure);
     }
 
     private final Group group;
@@ -50,7 +50,7 @@ public final class MemberReplacement {
     private final Leaders leaders;
     private final Census census;
     private long lostAt = NEVER;
-    private @Nullable Incarnation awaited;
+    private @Nullable Tenure awaited;
     private long awaitedSince;
     private long lookAt;
     private int looks;
@@ -77,10 +77,10 @@ public final class MemberReplacement {
                 answer.accept(new Encoder().text("it has yet to hear from funds"));
                 return;
             }
-            Incarnation incarnation = mesh.whereabouts().incarnation(member.name());
+            Tenure tenure = mesh.whereabouts().tenure(member.name());
             worker.submit(
                     () -> starts
-                            ? starter.start(member, venue.placement(), incarnation)
+                            ? starter.start(member, venue.placement(), tenure)
                             : starter.obstacle(member, venue.placement()),
                     why -> answer.accept(new Encoder().text(why)));
         });
@@ -95,13 +95,13 @@ public final class MemberReplacement {
             return;
         }
         lostAt = Math.min(lostAt, nowNanos);
-        Incarnation incarnation = mesh.whereabouts().incarnation(name);
-        awaitedSince = incarnation.equals(awaited) ? awaitedSince : nowNanos;
-        awaited = incarnation;
+        Tenure tenure = mesh.whereabouts().tenure(name);
+        awaitedSince = tenure.equals(awaited) ? awaitedSince : nowNanos;
+        awaited = tenure;
         long patience = group.host.tuning().nanos(Setting.REPLACE_MEMBER_MS);
         boolean isBeingMoved = leaders.relocations().stream()
                 .anyMatch(move -> move.successor().name().equals(name));
-        if (nowNanos - lostAt < patience || nowNanos < lookAt || (leads ? isBeingMoved : incarnation.number() == 0)) {
+        if (nowNanos - lostAt < patience || nowNanos < lookAt || (leads ? isBeingMoved : tenure.number() == 0)) {
             return;
         }
         lookAt = nowNanos + LOOK_NANOS;

@@ -202,7 +202,7 @@ class RecoveryTest {
                             false,
                             true,
                             true,
-                            member.group.incarnations())
+                            member.group.tenures())
                     .write(from.begin(MessageType.STANDING).varint(question.varint()));
             from.send();
         });

@@ -4,6 +4,8 @@ A member was known by its name alone, and its address came from the cluster file
 A machine that had been given up, but still ran or ran again, could then answer for its successor:
 [alone](bugs/replaced-keeper-makes-a-second-venue.md), or [as one of two](bugs/replaced-machine-vouches-for-a-restarted-member.md).
 
+This is about a successor at another address. One at the same address is told apart by [its incarnation](incarnations.md).
+
 ## The argument
 
 A replacement is safe if it is no more than a restart with an empty disk. That holds if both survivors have stopped hearing the old machine before they answer the new one, and never hear it again.

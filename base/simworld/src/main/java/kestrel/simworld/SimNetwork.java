@@ -5,6 +5,7 @@ import java.net.BindException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,10 @@ public final class SimNetwork {
 
     private final World world;
     private final SplittableRandom random;
-    private final Map<Address, Port> ports = new HashMap<>();
+    /** For each address, the machines that listen there, the latest first. */
+    private final Map<Address, List<Port>> ports = new HashMap<>();
+
+    private final Set<Address> shared = new HashSet<>();
     private final Map<Route, Integer> cuts = new HashMap<>();
     private final Map<Host, Impairment> impairments = new HashMap<>();
     private final Set<SimConnection> open = new LinkedHashSet<>();
@@ -107,6 +111,11 @@ public final class SimNetwork {
         return in == null ? leftNanos : in.pass(false, bytes, leftNanos);
     }
 
+    /** Lets several machines listen there. A caller gets the latest to do so of those that it can reach, as with a reused name. */
+    public void share(Address address) {
+        shared.add(address);
+    }
+
     /** Cuts one way. Cuts stack: each needs its own {@link #heal}. */
     public void cut(Host from, Host to) {
         cuts.merge(new Route(from, to), 1, Integer::sum);
@@ -157,11 +166,12 @@ public final class SimNetwork {
     }
 
     void listen(SimProcess process, Address address, Supplier<Connection.Listener> listeners) {
-        Port taken = ports.get(address);
-        if (taken != null && taken.process.isAlive()) {
+        List<Port> taken = ports.computeIfAbsent(address, _ -> new ArrayList<>());
+        taken.removeIf(port -> !port.process.isAlive());
+        if (!taken.isEmpty() && !shared.contains(address)) {
             throw new UncheckedIOException(new BindException(address + " is in use"));
         }
-        ports.put(address, new Port(process, listeners));
+        taken.addFirst(new Port(process, listeners));
     }
 
     Connection connect(SimProcess process, Address address, Connection.Listener listener) {
@@ -171,7 +181,11 @@ public final class SimNetwork {
     }
 
     private void answer(SimConnection caller, Address address) {
-        Port port = ports.get(address);
+        List<Port> there = ports.getOrDefault(address, List.of());
+        Port port = there.stream()
+                .filter(each -> each.process.isAlive() && canTalk(caller.host(), each.process.host()))
+                .findFirst()
+                .orElse(there.isEmpty() ? null : there.getFirst());
         if (port != null && !canTalk(caller.host(), port.process.host())) {
             world.after(random.nextLong(CONNECT_TIMEOUT_NANOS), () -> caller.fail("connect timed out"));
         } else if (port == null || !port.process.isAlive()) {

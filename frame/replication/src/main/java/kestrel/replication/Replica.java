@@ -235,6 +235,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
+        if (!hasJoined()) {
+            group.incarnations.step(nowNanos);
+        }
         boolean leased = lease.admits(latestVenue(), visible(), watermark(), nowNanos);
         admitted = fence.admits(leaders.venue(), nowNanos) && leased;
         if (!admitted && !hasJoined() && wasPromoted()) {

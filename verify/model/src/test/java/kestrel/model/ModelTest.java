@@ -64,6 +64,33 @@ class ModelTest {
         check("TERMS=3 ENTRIES=1 RESTARTS=1 HAND_OVERS=1 FIND_STAND_IN", COUNTEREXAMPLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RECOVERIES=2 BAD_DISKS=1",
+                "RECOVERIES=2 BAD_DISKS=1 FIRST_OUT=1",
+                "RECOVERIES=2",
+                "RECOVERIES=1 FIRST_OUT=2 CHANGES=2 ENTRIES=4"
+            })
+    void ofTwoMachinesWithOneNameOnlyOneCounts(String size) throws IOException, InterruptedException {
+        check("incarnation " + size, SAFE);
+    }
+
+    /** The last three show the limits that the manual states. */
+    @ParameterizedTest
+    @CsvSource({
+        "KNOWN_BY_NAME, RECOVERIES=2",
+        "RESUME_UNRECOVERED, RECOVERIES=2",
+        "THIRD_UNTOLD, RECOVERIES=1 FIRST_OUT=2 CHANGES=2 ENTRIES=4",
+        "KEEP_OLD_ANSWERS, RECOVERIES=2 BAD_DISKS=1",
+        "CLONED_MEMORY, RECOVERIES=2",
+        "ONLY_RECORD_LOST, RECOVERIES=2 BAD_DISKS=1 FIRST_OUT=1",
+        "BAD_DISK_WITHIN_LEASE, RECOVERIES=2 BAD_DISKS=1 FIRST_OUT=1"
+    })
+    void eachRuleOfIncarnationsIsNeeded(String without, String size) throws IOException, InterruptedException {
+        check("incarnation " + size + " " + without, COUNTEREXAMPLE);
+    }
+
     @Test
     void theFirstSiteCommitsNothingAfterAPromotion() throws IOException, InterruptedException {
         check("lease", SAFE);

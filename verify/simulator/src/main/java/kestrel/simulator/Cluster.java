@@ -98,6 +98,21 @@ final class Cluster {
         return addMachine(latest, successor, world.host(successor.address().host()));
     }
 
+    /** Another machine for that process, with the same cluster file. The old one is not told. */
+    Machine addAtAddressOf(Machine old) {
+        world.network().share(old.process.address());
+        machines.remove(old);
+        return addMachine(latest, old.process, world.host(old.name() + "-again"));
+    }
+
+    void cutOff(List<Machine> side) {
+        for (Machine inside : side) {
+            machines.stream()
+                    .filter(other -> !side.contains(other))
+                    .forEach(other -> world.network().cutBothWays(inside.host, other.host));
+        }
+    }
+
     /** By the latest placement that has committed. */
     Wiring wiring() {
         return new Wiring(blueprint.spec(), Objects.requireNonNullElse(inspector.venue(), blueprint.venue()));
@@ -182,7 +197,7 @@ final class Cluster {
         machines.forEach(this::readLogs);
     }
 
-    private void readLogs(Machine machine) {
+    void readLogs(Machine machine) {
         machine.logs().forEach(log -> logs.check(log, world.nanos()));
     }
 

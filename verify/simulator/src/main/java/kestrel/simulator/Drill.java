@@ -21,5 +21,7 @@ enum Drill {
     /** A consumer stays cut from one copy of its upstream, which must be trimmed all the same. */
     CUT_CONSUMER,
     /** A funds machine that has been replaced returns. See {@link MemberDrill}. */
-    REPLACED_MEMBER
+    REPLACED_MEMBER,
+    /** Two machines run as one member, at one address. See {@link SameAddressDrill}. */
+    SAME_ADDRESS
 }

@@ -69,6 +69,7 @@ final class Drills {
             case FULL_BUDGET -> fillBudget();
             case CUT_CONSUMER -> cutConsumer();
             case REPLACED_MEMBER -> new MemberDrill(world, cluster, await, random).play(scenario);
+            case SAME_ADDRESS -> new SameAddressDrill(world, cluster, await, random).play();
         }
     }
 

@@ -63,12 +63,12 @@ final class MemberDrill {
             away.stop(false, outage.plus(BLINK));
             world.runFor(outage);
         }
-        cutOff(List.of(old));
+        cluster.cutOff(List.of(old));
         if (random.nextBoolean()) {
             image = restarted.host.disk().image();
         }
         Machine successor = replace(old, survivors);
-        cutOff(List.of(old));
+        cluster.cutOff(List.of(old));
         for (long left = oneIsAway ? PROMISED_WAIT.dividedBy(BLINK) : 0; left > 0 && !cluster.isLive(); left--) {
             world.runFor(BLINK);
         }
@@ -83,14 +83,14 @@ final class MemberDrill {
 
         if (aimed ? oneIsAway : random.nextBoolean()) {
             world.network().healAll();
-            cutOff(List.of(old, restarted));
+            cluster.cutOff(List.of(old, restarted));
         } else {
             // Only the successor is then sure to hold the latest commits.
             survivors.getLast().stop(true, BLINK.multipliedBy(20));
             world.runFor(BLINK.multipliedBy(8));
             successor.stop(true, WHILE);
             world.network().healAll();
-            cutOff(List.of(old, restarted, survivors.getLast()));
+            cluster.cutOff(List.of(old, restarted, survivors.getLast()));
         }
         restarted.stop(true, BLINK);
         switch (random.nextInt(3)) {
@@ -119,13 +119,5 @@ final class MemberDrill {
             return told.containsAll(survivors);
         });
         return cluster.replace(old, moved);
-    }
-
-    private void cutOff(List<Machine> side) {
-        for (Machine inside : side) {
-            cluster.machines.stream()
-                    .filter(other -> !side.contains(other))
-                    .forEach(other -> world.network().cutBothWays(inside.host, other.host));
-        }
     }
 }

@@ -18,7 +18,7 @@ record Plot(boolean grows, boolean ownArchives, @Nullable Drill drill, boolean o
 
     private static final int ONE_IN = 4;
     private static final List<Drill> REPAIRS = Stream.of(Drill.values())
-            .filter(drill -> drill != Drill.TIMERS && drill != Drill.REPLACED_MEMBER)
+            .filter(drill -> drill != Drill.TIMERS && drill != Drill.REPLACED_MEMBER && drill != Drill.SAME_ADDRESS)
             .toList();
 
     /** Only a cluster whose size the seed picks grows or has a drill. */

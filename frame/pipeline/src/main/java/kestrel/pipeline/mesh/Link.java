@@ -13,6 +13,7 @@ import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.UnknownFormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,16 @@ public final class Link {
 
     public boolean isOpen() {
         return open;
+    }
+
+    /** Whether the link is open to a release that can read the messages of these rules, active or not. */
+    public boolean peerKnows(Rulebook rules) {
+        return open && handshake != null && handshake.peersRange().latest() >= rules.version();
+    }
+
+    /** The open connection is heard no more, and is dropped at the next tick. A link that this process dialled then dials again. */
+    public void hangUp() {
+        moved = true;
     }
 
     /** Of two links that this process accepted, the later has the higher serial. */

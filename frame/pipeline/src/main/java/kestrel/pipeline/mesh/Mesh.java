@@ -129,10 +129,14 @@ public final class Mesh implements Agent {
         return links.stream().filter(Link::isOpen).map(Link::peer).distinct().toList();
     }
 
+    /** In either direction. */
+    public List<Link> openLinks(String process) {
+        return links.stream().filter(link -> link.isOpen() && link.peer().equals(process)).toList();
+    }
+
     /** Whether that process has a link open to this one, and so takes this machine for the holder of its name. */
     public boolean isDialledBy(String process) {
-        return links.stream()
-                .anyMatch(link -> link.isOpen() && link.peer().equals(process) && !link.equals(dialled.get(process)));
+        return openLinks(process).stream().anyMatch(link -> !link.equals(dialled.get(process)));
     }
 
     public Whereabouts whereabouts() {

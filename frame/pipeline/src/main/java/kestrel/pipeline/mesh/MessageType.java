@@ -156,5 +156,7 @@ public enum MessageType {
     /** Asks a copy of a log for its {@code Inventory} of the archived record. */
     ASK_INVENTORY,
     /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
-    ASK_LEDGER_COPIED
+    ASK_LEDGER_COPIED,
+    /** Between the members of a group, as a link opens and after each change: the sender's incarnation, and the highest on its disk. */
+    INCARNATIONS
 }

@@ -52,6 +52,8 @@ public final class Consensus {
     private long timedCommit;
 
     private List<Tenure> tenures;
+    private long ownChanges;
+    private long peerChanges;
 
     /**
      * {@code beforeStepDown} runs while the member still leads, and may append its last entry. The member stands for
@@ -75,8 +77,8 @@ public final class Consensus {
         recovery = Recovery.afterStart(group, store);
         tenures = group.tenures();
         Mesh mesh = group.host.mesh();
-        mesh.on(MessageType.ASK_STANDING, this::onAskStanding);
-        mesh.on(MessageType.STANDING, (from, message) -> {
+        on(MessageType.ASK_STANDING, this::onAskStanding);
+        on(MessageType.STANDING, (from, message) -> {
             if (recovery != null) {
                 recovery.onStanding(group.indexOf(from), message.varint(), Recovery.Standing.read(message));
             }
@@ -98,11 +100,14 @@ public final class Consensus {
         });
     }
 
-    /** The message before may have told of a move. */
+    /** The message before may have told of a move, or of a later incarnation. */
     private void on(MessageType type, Mesh.Handler handler) {
         group.host.mesh().on(type, (from, message) -> {
+            followIncarnations();
             followOwnMove();
-            handler.onMessage(from, message);
+            if (!group.incarnations.isDisplaced(from)) {
+                handler.onMessage(from, message);
+            }
         });
     }
 
@@ -167,6 +172,9 @@ public final class Consensus {
         if (follower != null || leader != null) {
             return membership.counts(group.self) ? null : "it is marked out, and counts again once it has caught up";
         }
+        if (group.incarnations.isDisplaced()) {
+            return "another machine has its name, and no member dials this one. Stop this one, or give it back its address";
+        }
         if (recovery != null) {
             return recovery.waitsFor();
         }
@@ -194,6 +202,7 @@ public final class Consensus {
 
     /** For a member that has run since before its group could vote or commit, and so has nothing to recover. */
     public void found() {
+        followIncarnations();
         followOwnMove();
         recovery = null;
         group.onRecovered();
@@ -216,6 +225,8 @@ public final class Consensus {
     }
 
     public long step(long nowNanos) {
+        group.incarnations.step(nowNanos);
+        followIncarnations();
         followOwnMove();
         stopNotices.step();
         ReplicatedLog current = log;
@@ -272,18 +283,39 @@ public final class Consensus {
     private void followOwnMove() {
         List<Tenure> before = tenures;
         tenures = group.tenures();
-        if (recovery == null && log != null && group.restsOnOneWord) {
-            group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
-        }
-        if ((group.restsOnOneWord || group.mayLackMoves())
+        if ((restsOnOneWord() || group.mayLackMoves())
                 ? !tenures.equals(before)
                 : !tenures.get(group.self).equals(before.get(group.self))) {
-            stepDown("it has been replaced");
-            follower = null;
-            recovery = Recovery.afterStart(group, store);
+            recoverAfresh("it has been replaced");
         } else if (group.mayLackMoves() && isCurrent()) {
             group.onToldOfAllMoves();
         }
+    }
+
+    /** As for a move: a displaced member is as good as an old disk, and a word from before a peer's recovery may be a displaced machine's. */
+    private void followIncarnations() {
+        boolean peerChanged = peerChanges != group.incarnations.peerChanges();
+        if (ownChanges != group.incarnations.ownChanges() || (peerChanged && restsOnOneWord())) {
+            recoverAfresh("another machine has had its name");
+        }
+        if (recovery != null && (peerChanged || ownChanges != group.incarnations.ownChanges())) {
+            recovery.askAfresh();
+        }
+        ownChanges = group.incarnations.ownChanges();
+        peerChanges = group.incarnations.peerChanges();
+    }
+
+    private boolean restsOnOneWord() {
+        if (recovery == null && log != null && group.restsOnOneWord) {
+            group.restsOnOneWord = !Membership.of(log.tail().epoch()).counts(group.self);
+        }
+        return group.restsOnOneWord;
+    }
+
+    private void recoverAfresh(String cause) {
+        stepDown(cause);
+        follower = null;
+        recovery = Recovery.afterStart(group, store);
     }
 
     private void timeCommit(ReplicatedLog current) {

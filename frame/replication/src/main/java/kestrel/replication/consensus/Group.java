@@ -18,7 +18,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.state.Invariant;
 
-/** One member's view of its group: the other members, and its term and vote, which are kept on disk. */
+/** One member's view of its group: the other members, and its term, its vote and their incarnations, which are kept on disk. */
 public final class Group {
     static final int NOBODY = -1;
     private static final String TERM_FILE = "term";
@@ -34,6 +34,7 @@ public final class Group {
     public final int self;
     public final List<Peer> peers = new ArrayList<>();
     public final long timeoutNanos;
+    public final Incarnations incarnations;
     final Patience patience;
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
@@ -85,18 +86,21 @@ public final class Group {
 
         // A missing or damaged file is a bad disk like any other: recovery takes the term from the other members.
         Decoder saved = RecordFile.read(host.folder(""), TERM_FILE);
+        boolean wasRefilling = false;
         if (saved != null) {
             term = saved.varint();
             votedFor = (int) saved.signed();
             // Earlier releases kept it here, and nothing after it.
-            boolean wasRefilling = saved.hasRemaining() && saved.flag();
+            wasRefilling = saved.hasRemaining() && saved.flag();
             mayLackMoves = !saved.hasRemaining() || saved.flag();
             Arrays.setAll(recoveredAs, _ -> saved.hasRemaining() ? saved.varint() : 0);
             skewMicros = saved.hasRemaining() ? saved.signed() : 0;
-            if (wasRefilling) {
-                setRefilling(true);
-                record(term, votedFor);
-            }
+        }
+        incarnations = new Incarnations(
+                this, saved != null && saved.hasRemaining() ? saved.list(Incarnation::read) : List.of());
+        if (wasRefilling) {
+            setRefilling(true);
+            save();
         }
     }
 
@@ -141,7 +145,7 @@ public final class Group {
     void onRecovered(int member) {
         if (isSuccessor(member)) {
             recoveredAs[member] = tenures().get(member).number();
-            record(term, votedFor);
+            save();
         }
     }
 
@@ -153,7 +157,7 @@ public final class Group {
     /** A leader has loaded its state, and tells the moves in it before any entry of its own. Blocks until it is durable. */
     void onToldOfAllMoves() {
         mayLackMoves = false;
-        record(term, votedFor);
+        save();
     }
 
     /** About how far this wall clock was ahead of the log's stamps, when a member was last out. */
@@ -164,7 +168,7 @@ public final class Group {
     /** Blocks until it is durable. */
     void keepSkew(long micros) {
         skewMicros = micros;
-        record(term, votedFor);
+        save();
     }
 
     /** For how long this process has run since its log last changed. The last commit is at least as old, whatever the wall clocks say. */
@@ -189,9 +193,9 @@ public final class Group {
         return tenures;
     }
 
-    /** How often this member's name is known to have moved. Another machine may have voted under it since that was lower. */
+    /** Rises when this member's name moves, or a later incarnation has it. Another machine may have voted under it since this was lower. */
     public long ownMoves() {
-        return tenures().get(self).number();
+        return tenures().get(self).number() + incarnations.ownChanges();
     }
 
     public int indexOf(Link link) {
@@ -216,9 +220,14 @@ public final class Group {
         Invariant.check(newTerm >= term, "terms rise");
         term = newTerm;
         votedFor = vote;
+        save();
+    }
+
+    /** Blocks until it is durable. Release 0.6.0 reads no further than the skew. */
+    void save() {
         Encoder out = new Encoder().varint(term).signed(votedFor).flag(false).flag(mayLackMoves);
         Arrays.stream(recoveredAs).forEach(out::varint);
-        RecordFile.replace(host.folder(""), TERM_FILE, out.signed(skewMicros));
+        RecordFile.replace(host.folder(""), TERM_FILE, incarnations.write(out.signed(skewMicros)));
     }
 
     public void note(String message) {

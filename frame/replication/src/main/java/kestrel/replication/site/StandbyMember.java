@@ -164,6 +164,9 @@ public final class StandbyMember {
         if (census.isShortOfDisk()) {
             return "a disk of the standby is short, so it copies nothing";
         }
+        if (!isOnlyHolder()) {
+            return "its disk is new or old, so it waits until both other members know of it";
+        }
         return counts() ? "" : "it has heard neither the live site nor both other members";
     }
 
@@ -242,7 +245,12 @@ public final class StandbyMember {
 
     /** It may have voted before a restart, and forgotten. Its syncs count once it knows that no election has been held here. */
     private boolean counts() {
-        return followed.provedCommit() >= 0 || peers.haveBothSpoken();
+        return isOnlyHolder() && (followed.provedCommit() >= 0 || peers.haveBothSpoken());
+    }
+
+    /** A new machine may have an old one's address. A member that had not heard of it could be promoted together with the old one. */
+    private boolean isOnlyHolder() {
+        return group.incarnations.isConfirmedByBoth() || (!group.isRefilling() && group.incarnations.ownChanges() == 0);
     }
 
     private void copy(ReplicatedLog log, long nowNanos) {
@@ -256,7 +264,7 @@ public final class StandbyMember {
         if (!census.isShortOfDisk()) {
             learner.append(Math.max(owner.appliedPosition(), log.log.start()), _ -> false);
         }
-        if (!caughtUp && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
+        if (!caughtUp && isOnlyHolder() && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
             caughtUp = true;
             group.setRefilling(false);
             group.note("follows the live site, and has caught up at " + log.log.end());

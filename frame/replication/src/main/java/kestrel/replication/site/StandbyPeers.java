@@ -32,6 +32,9 @@ final class StandbyPeers {
     StandbyPeers(Group group) {
         this.group = group;
         group.host.mesh().on(MessageType.STANDBY_WORD, (from, message) -> {
+            if (group.incarnations.isDisplaced(from)) {
+                return;
+            }
             Word word = new Word(message.code(Stance.values()), message.varint(), message.varint());
             heard.put(group.indexOf(from), word);
             if (Word.JOINED.equals(told) && word.stance != Stance.HAS_JOINED) {

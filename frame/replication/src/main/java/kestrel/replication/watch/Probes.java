@@ -1,7 +1,9 @@
 package kestrel.replication.watch;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import kestrel.pipeline.health.Condition.Signs;
 import kestrel.pipeline.mesh.Link;
@@ -48,6 +50,7 @@ final class Probes {
     private final Mesh mesh;
     private final Yardstick yardstick;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
+    private final Set<Link> askers = new HashSet<>();
     private long ticks;
 
     Probes(Group group) {
@@ -56,13 +59,24 @@ final class Probes {
         group.peers.forEach(peer -> probes.put(peer.link().peer(), new Probe(peer.link(), true)));
         mesh.on(MessageType.ASK_PROBES, (from, _) -> {
             if (group.indexOf(from) < 0) {
-                boolean gateway = mesh.spec()
-                        .find(from.peer())
-                        .filter(process -> process.role() == Role.GATEWAY)
-                        .isPresent();
-                probes.put(from.peer(), new Probe(from, gateway));
+                askers.add(from);
+                probeOn(from);
             }
         });
+        // Two machines may have asked under one name, and the one that is left does not ask again.
+        mesh.onLinkChange(link -> {
+            if (askers.remove(link) && !isConnected(link.peer())) {
+                mesh.openLinks(link.peer()).stream().filter(askers::contains).forEach(this::probeOn);
+            }
+        });
+    }
+
+    private void probeOn(Link link) {
+        boolean gateway = mesh.spec()
+                .find(link.peer())
+                .filter(process -> process.role() == Role.GATEWAY)
+                .isPresent();
+        probes.put(link.peer(), new Probe(link, gateway));
     }
 
     /** Call it once a tick. It sends those that are due, each with what {@code verdicts} has to say to that process. */

@@ -1,0 +1,25 @@
+package kestrel.replication.consensus;
+
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+
+/**
+ * Who holds a member's name from one recovery to the next. Names, addresses and disks can all be copied, so it is none of those.
+ *
+ * @param run drawn at random when the process starts, so that two machines which take the same number still differ
+ */
+record Incarnation(long number, long run) {
+    static final Incarnation NONE = new Incarnation(0, 0);
+
+    boolean isAfter(Incarnation other) {
+        return number > other.number || (number == other.number && run > other.run);
+    }
+
+    void write(Encoder out) {
+        out.varint(number).i64(run);
+    }
+
+    static Incarnation read(Decoder in) {
+        return new Incarnation(in.varint(), in.i64());
+    }
+}

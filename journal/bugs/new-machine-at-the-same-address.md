@@ -8,4 +8,4 @@ Found by a model tester that had not written the code.
 
 **Fix.** [Incarnations](../incarnations.md).
 
-**Tests.** `SameAddressTest`, the simulator's `SameAddressDrill` with the planted bug `member-known-by-its-address`, and `incarnation.pml`, whose switch `KNOWN_BY_NAME` is the old behaviour.
+**Tests.** `SameAddressTest`, `StandbyAtOneAddressTest`, the simulator's `SameAddressDrill` with the planted bug `member-known-by-its-address`, and `incarnation.pml`, whose switch `KNOWN_BY_NAME` is the old behaviour.

@@ -40,7 +40,8 @@ final class SameAddressDrill {
             second.host.disk().restore(old.host.disk().image());
             // A disk that has archived takes an empty archive for storage that is not mounted.
             cluster.archiveOf(second)
-                    .ifPresent(archive -> archive.restore(cluster.archiveOf(old).orElseThrow().image()));
+                    .ifPresent(archive ->
+                            archive.restore(cluster.archiveOf(old).orElseThrow().image()));
         }
         cluster.cutOff(List.of(old));
         await.accept("the second machine to count", cluster::isLive);

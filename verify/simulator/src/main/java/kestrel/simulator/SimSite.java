@@ -35,6 +35,10 @@ final class SimSite {
     final ClusterSpec spec;
     final List<Machine> machines = new ArrayList<>();
     private final World world;
+    private final Disk witness;
+    private final Function<Disk, SiteSpec> site;
+    private final int tradesPerEntry;
+    private final SimDisk archive;
     private final Host tool;
     private final Inspector inspector;
     private final LogAgreement logs = new LogAgreement();
@@ -46,40 +50,56 @@ final class SimSite {
     SimSite(World world, Blueprint blueprint, ClusterSpec spec, Disk witness, Function<Disk, SiteSpec> site) {
         this.world = world;
         this.spec = spec;
-        SimDisk archive = new SimDisk(world.newRandom());
+        this.witness = witness;
+        this.site = site;
+        tradesPerEntry = blueprint.tradesPerEntry();
+        archive = new SimDisk(world.newRandom());
         for (ProcessSpec process : spec.processes()) {
-            String name = process.address().host();
-            Host host = world.host(name);
-            WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
-            mounts.put(name, mount);
-            WitnessMount archiveMount = new WitnessMount(archive, archive);
-            archiveMounts.add(archiveMount);
-            var launch = new Program.Launch(
-                    spec, process.name(), host.disk(), archiveMount, blueprint.tradesPerEntry(), false);
-            machines.add(new Machine(
-                    world,
-                    new ProcessSpec(
-                            name, process.role(), process.address(), process.partition(), process.clientAddress()),
-                    launch,
-                    () -> false,
-                    () -> false));
-            machines.getLast().install((given, platform) -> new NodeProgram(given, site.apply(mount), platform));
-            if (process.role() == Role.GATEWAY) {
-                Machine gateway = machines.getLast();
-                host.onCrash(cause -> {
-                    if (!Gateway.MOVED.equals(cause.getMessage())) {
-                        throw new Failure(name + " stopped: " + cause, cause);
-                    }
-                    world.after(0, gateway::destroy);
-                });
-            }
+            Machine machine = addMachine(process, process.address().host());
             if (process.role() == Role.FUNDS) {
-                Node.init(spec, process.name(), host.disk(), blueprint.venue(), GENESIS_MICROS);
+                Node.init(spec, process.name(), machine.host.disk(), blueprint.venue(), GENESIS_MICROS);
             }
         }
         tool = world.host("tool of " + machines.getFirst().name());
         inspector = tool.start(platform -> new Inspector(platform, spec));
         makeRound();
+    }
+
+    /** Another machine for that process, with an empty disk. The old one runs on. */
+    Machine addAtAddressOf(Machine old) {
+        world.network().share(old.process.address());
+        return addMachine(
+                spec.processes().stream()
+                        .filter(process -> process.address().equals(old.process.address()))
+                        .findFirst()
+                        .orElseThrow(),
+                old.name() + "-again");
+    }
+
+    private Machine addMachine(ProcessSpec process, String name) {
+        Host host = world.host(name);
+        WitnessMount mount = new WitnessMount(witness, host.disk("mount point"));
+        mounts.put(name, mount);
+        WitnessMount archiveMount = new WitnessMount(archive, archive);
+        archiveMounts.add(archiveMount);
+        var launch = new Program.Launch(spec, process.name(), host.disk(), archiveMount, tradesPerEntry, false);
+        machines.add(new Machine(
+                world,
+                new ProcessSpec(name, process.role(), process.address(), process.partition(), process.clientAddress()),
+                launch,
+                () -> false,
+                () -> false));
+        machines.getLast().install((given, platform) -> new NodeProgram(given, site.apply(mount), platform));
+        if (process.role() == Role.GATEWAY) {
+            Machine gateway = machines.getLast();
+            host.onCrash(cause -> {
+                if (!Gateway.MOVED.equals(cause.getMessage())) {
+                    throw new Failure(name + " stopped: " + cause, cause);
+                }
+                world.after(0, gateway::destroy);
+            });
+        }
+        return machines.getLast();
     }
 
     List<Machine> members() {

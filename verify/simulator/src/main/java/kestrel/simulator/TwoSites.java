@@ -55,7 +55,7 @@ public final class TwoSites {
     }
 
     private final long seed;
-    private final World world;
+    final World world;
     private final RandomGenerator random;
     final Duration lease;
     final Sites pair;

@@ -15,7 +15,9 @@ class DrillsTest {
     private static final int SEEDS = 12;
 
     @ParameterizedTest
-    @EnumSource(names = {"REPLACED_MEMBER", "SAME_ADDRESS"}, mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"REPLACED_MEMBER", "SAME_ADDRESS"},
+            mode = EnumSource.Mode.EXCLUDE)
     void nothingIsLost(Drill drill) {
         for (long seed = 1; seed <= SEEDS; seed++) {
             assertThat(Run.ofDrill(seed, drill, null).failure())

@@ -163,7 +163,8 @@ class GrowthTest {
         Market market = new Market(1);
         List<Machine> members = market.addPartition(0);
         // The fork follows one commit later, which can take less than the millisecond between two looks of within.
-        assertThat(market.world.runUntil(() -> market.isAt(Split.Stage.FORKING), Duration.ofSeconds(2))).isTrue();
+        assertThat(market.world.runUntil(() -> market.isAt(Split.Stage.FORKING), Duration.ofSeconds(2)))
+                .isTrue();
         Machine away = members.getFirst();
         members.stream().skip(1).forEach(Machine::destroy);
         market.cluster.machines.forEach(other -> market.world.network().cutBothWays(away.host, other.host));

@@ -131,8 +131,7 @@ class LostMemberTest {
                         new FolderDisk(cluster.folder.dataDir(name)),
                         "",
                         cluster.folder.file().id());
-                assertThat(Relocations.read(data).tenure("funds-5").address())
-                        .startsWith("0.0.0.0:");
+                assertThat(Relocations.read(data).tenure("funds-5").address()).startsWith("0.0.0.0:");
             }
         }
     }

@@ -131,7 +131,9 @@ public final class Mesh implements Agent {
 
     /** In either direction. */
     public List<Link> openLinks(String process) {
-        return links.stream().filter(link -> link.isOpen() && link.peer().equals(process)).toList();
+        return links.stream()
+                .filter(link -> link.isOpen() && link.peer().equals(process))
+                .toList();
     }
 
     /** Whether that process has a link open to this one, and so takes this machine for the holder of its name. */

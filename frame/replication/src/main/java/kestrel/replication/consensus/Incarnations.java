@@ -137,7 +137,8 @@ public final class Incarnations {
     private void accept(int member, Incarnation later) {
         if (member == group.self) {
             if (!isDisplaced()) {
-                group.note("a later run has had its name, on this machine or another; it counts again only once it has recovered afresh");
+                group.note(
+                        "a later run has had its name, on this machine or another; it counts again only once it has recovered afresh");
             }
             reconnectAt = mesh.platform().nanos() + RECONNECT_NANOS;
             ownChanges++;

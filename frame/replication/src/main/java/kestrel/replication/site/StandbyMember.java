@@ -264,7 +264,10 @@ public final class StandbyMember {
         if (!census.isShortOfDisk()) {
             learner.append(Math.max(owner.appliedPosition(), log.log.start()), _ -> false);
         }
-        if (!caughtUp && isOnlyHolder() && followed.provedCommit() >= 0 && log.log.durable() >= followed.provedCommit()) {
+        if (!caughtUp
+                && isOnlyHolder()
+                && followed.provedCommit() >= 0
+                && log.log.durable() >= followed.provedCommit()) {
             caughtUp = true;
             group.setRefilling(false);
             group.note("follows the live site, and has caught up at " + log.log.end());

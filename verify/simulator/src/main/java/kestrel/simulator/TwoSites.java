@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -71,7 +72,7 @@ public final class TwoSites {
     private long promotedAt = Long.MAX_VALUE;
     private boolean refused;
 
-    private TwoSites(long seed, boolean withTrader, int leastPartitions, Run.@Nullable Trace trace) {
+    private TwoSites(long seed, boolean withTrader, IntPredicate partitions, Run.@Nullable Trace trace) {
         this.seed = seed;
         world = new World(seed);
         random = world.newRandom();
@@ -80,7 +81,7 @@ public final class TwoSites {
         }
         Scenario scenario = Stream.generate(() -> Scenario.draw(random, 0))
                 .filter(drawn -> !withTrader || drawn.pairs() > 1)
-                .filter(drawn -> drawn.partitions() >= leastPartitions)
+                .filter(drawn -> partitions.test(drawn.partitions()))
                 .findFirst()
                 .orElseThrow();
         Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, random);
@@ -117,7 +118,7 @@ public final class TwoSites {
     }
 
     static Result forSeed(long seed, boolean withTrader, Run.@Nullable Trace trace) {
-        TwoSites sites = new TwoSites(seed, withTrader, 1, trace);
+        TwoSites sites = new TwoSites(seed, withTrader, _ -> true, trace);
         Story story = Dice.pick(
                 sites.random,
                 List.of(Story.PLANNED, Story.FORCED, Story.FORCED, Story.FORCED, Story.RIVALS, Story.OUTAGES));
@@ -133,11 +134,11 @@ public final class TwoSites {
 
     /** The story begins once the standby is attached and ready. */
     static Result forStory(long seed, Consumer<TwoSites> story) {
-        return forStory(seed, 1, story);
+        return forStory(seed, _ -> true, story);
     }
 
-    static Result forStory(long seed, int leastPartitions, Consumer<TwoSites> story) {
-        return new TwoSites(seed, false, leastPartitions, null).play(story);
+    static Result forStory(long seed, IntPredicate partitions, Consumer<TwoSites> story) {
+        return new TwoSites(seed, false, partitions, null).play(story);
     }
 
     private Result play(Consumer<TwoSites> story) {

@@ -82,7 +82,7 @@ class PartitionedStandbyTest {
     }
 
     private static void play(Consumer<TwoSites> story) {
-        Result result = TwoSites.forStory(1, 2, story);
+        Result result = TwoSites.forStory(1, partitions -> partitions > 1, story);
         assertThat(result.failed()).as(result.failure()).isFalse();
     }
 }

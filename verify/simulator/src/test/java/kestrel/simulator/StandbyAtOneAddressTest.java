@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.replication.site.SiteRequest.Kind;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,7 +20,7 @@ class StandbyAtOneAddressTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyOneSideIsPromoted(boolean secondIsCutOffAtOnce) {
-        Result result = TwoSites.forStory(1, sites -> {
+        Result result = TwoSites.forStory(1, partitions -> partitions == 1, sites -> {
             Machine old = sites.standby.members().getLast();
             List<Machine> far = List.of(old, sites.standby.members().getFirst());
             Machine fresh = sites.standby.addAtAddressOf(old);
@@ -35,6 +36,23 @@ class StandbyAtOneAddressTest {
             sites.runFor(WHILE.plus(sites.lease));
 
             assertThat(sites.standby.members()).filteredOn(Machine::leads).hasSize(1);
+        });
+        assertThat(result.failed()).as(result.failure()).isFalse();
+    }
+
+    @Test
+    void aNewMachineOfTheOrderLogWaitsForBothOthers() {
+        Result result = TwoSites.forStory(1, partitions -> partitions > 1, sites -> {
+            List<Machine> members = sites.standby.members().stream()
+                    .filter(member -> member.process.keepsOrderLog())
+                    .toList();
+            Machine fresh = sites.standby.addAtAddressOf(members.getLast());
+            cutOff(sites, List.of(members.getFirst(), members.getLast()));
+            sites.runFor(WHILE);
+            assertThat(fresh.isLive()).isFalse();
+
+            sites.world.network().healAll();
+            sites.await("the new machine to follow", fresh::isLive);
         });
         assertThat(result.failed()).as(result.failure()).isFalse();
     }

@@ -61,6 +61,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Fencing an old history](fencing-an-old-history.md) | What stops the old cluster after a restore? |
 | [Changing a cluster](changing-a-cluster.md) | How does a running cluster grow, or get rescued? |
 | [A partition without a stop](live-split.md), [a hot pair](hot-pair.md) | How is room made while trading goes on? |
+| [A restore without a partition](restore-without-a-partition.md) | Where does a lost partition's tail come from? |
 | [Histories](histories.md) | What does a restore mean for clients? |
 | [One archiver](one-archiver.md) | How long are requests kept, and why not a larger S3 client? |
 | [Hosts](hosts.md), [the runtime](runtime.md) | What is asked of the machine and the JVM? |
@@ -98,7 +99,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [The record of orders](record-of-orders.md) | Are old results kept, or made again? |
 | [The model](model.md), [planted bugs](planted-bugs.md) | Do the checks catch what they should? |
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
-| [Bugs mended for 0.5.0 and 0.6.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
+| [Bugs mended since 0.4.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [Tests that fail by chance](chance-failures.md) | How were they found, and why is the build no shorter? |
 | [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |

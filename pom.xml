@@ -62,7 +62,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>4.2.22.Final</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -76,7 +76,7 @@
       <dependency>
         <groupId>tools.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
-        <version>3.3.0</version>
+        <version>3.3.1</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -84,7 +84,7 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <!-- Later ones bind through the foreign function API, which costs each start 0.1 s and much compiling. -->
-        <version>1.5.7-9</version>
+        <version>1.5.7-22</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -6,6 +6,6 @@
 
 **Cause.** Netty 4.2.21 deletes a socket from epoll once it waits for no event. When a write later blocks, it modifies the entry that it has deleted, and that fails.
 
-**Fix.** `StayingInEpoll` keeps such a socket in epoll, edge-triggered. It can go once `HalfCloseTest` passes without it.
+**Fix.** Netty 4.2.22. Until then a wrapper kept such a socket in epoll, edge-triggered.
 
 **Test.** `HalfCloseTest`.

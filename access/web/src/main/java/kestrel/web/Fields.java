@@ -32,6 +32,8 @@ final class Fields implements TermsReader.Stated {
                     .maxNameLength(MAX_NAME_CHARS)
                     .build())
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            // Its table of names is shared by all clients, and one of them could fill it with names that collide.
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .build();
 
     private final @Nullable String[] values = new String[Field.ALL.size()];

@@ -69,9 +69,7 @@ public enum Transport {
 
     IoHandlerFactory handlers() {
         return this == EPOLL
-                ? executor -> new StayingInEpoll(
-                        EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
-                                .newHandler(executor))
+                ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)
                 : NioIoHandler.newFactory();
     }
 

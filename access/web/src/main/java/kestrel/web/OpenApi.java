@@ -3,10 +3,14 @@ package kestrel.web;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import kestrel.protocol.Key;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
@@ -14,12 +18,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * The API's description. The prose and the answers' shapes are a resource; paths, fields and choices come from the
  * tables that the door checks requests with, so the two cannot differ.
  */
 final class OpenApi {
+    private static final JsonNode INTEGER = StringNode.valueOf("integer");
     static final byte[] DOCUMENT = build();
 
     private final ObjectNode root;
@@ -52,9 +58,14 @@ final class OpenApi {
                 .map(Words::of)
                 .distinct()
                 .forEach(reasons::add);
+        ArrayNode accesses = schemas.withObject("/Key/properties/access").putArray("enum");
+        Arrays.stream(Key.Access.values()).map(Words::of).forEach(accesses::add);
+        ObjectNode commandFields = schemas.withObject("/StreamCommand/properties");
         ArrayNode ops = schemas.withObject("/StreamCommand/properties/op").putArray("enum");
         for (Operation operation : Operation.values()) {
             ops.add(Words.of(operation));
+            Field.in(operation.required | operation.optional)
+                    .forEach(field -> commandFields.set(field.word, schema(field)));
             if (!operation.path.isEmpty()) {
                 describe(Words.of(operation), operation.method, operation.path, operation.required, operation.optional);
             }
@@ -63,6 +74,17 @@ final class OpenApi {
         describe("stream", "GET", TradingStream.PATH, 0, TradingStream.PARAMETERS);
         describe("market", "GET", MarketStream.PATH, Field.PAIRS.bit(), 0);
         describe("post_trade", "GET", PostTradeStream.PATH, 0, PostTradeStream.PARAMETERS);
+        widenIntegers();
+    }
+
+    /** A generator takes an integer with no format to have 32 bits, and some then cut a larger one in silence. */
+    private void widenIntegers() {
+        Deque<JsonNode> unseen = new ArrayDeque<>(List.of(root));
+        for (JsonNode node; (node = unseen.poll()) != null; unseen.addAll(node.values())) {
+            if (node instanceof ObjectNode schema && INTEGER.equals(schema.get("type"))) {
+                schema.put("format", "int64");
+            }
+        }
     }
 
     private void describeMassQuote() {

@@ -20,6 +20,11 @@ record Schemas(JsonNode api) {
         assertThat(schema.required("type").toString())
                 .as("the type of %s", value)
                 .containsIgnoringCase(type);
+        if (schema.required("type").isString() && value.isIntegralNumber()) {
+            assertThat(schema.path("format").asString(""))
+                    .as("the width of %s", value)
+                    .isEqualTo("int64");
+        }
         if (schema.has("enum")) {
             assertThat(schema.required("enum").valueStream()).contains(value);
         }

@@ -30,9 +30,8 @@ import kestrel.runtime.Pem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The doors of one gateway. Their ports are bound at once, so that a connection made while the gateway starts waits
- * and is not refused. All else, a door's classes and threads included, is left to its first connection after the
- * gateway is live, or has taken too long. Safe from any thread.
+ * The doors of one gateway. Their ports are bound at once, and turn clients away until the gateway is live, so that they
+ * try another. All else, a door's classes and threads included, is left to its first connection. Safe from any thread.
  */
 public final class Doors implements AutoCloseable {
     /** Threads for a door whose connections are independent of each other. */
@@ -52,7 +51,6 @@ public final class Doors implements AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private final Consumer<EventLoop> onThread;
     private final List<Running> threads = new CopyOnWriteArrayList<>();
-    private final List<Port> ports = new CopyOnWriteArrayList<>();
     private final Running acceptor;
     private volatile @Nullable Venue venue;
     private volatile @Nullable Directory directory;
@@ -90,17 +88,12 @@ public final class Doors implements AutoCloseable {
         if (address != null) {
             Port port = new Port(this, doorName, threadCount, door);
             acceptor.thread.await(acceptor.thread.call(() -> port.bind(address, acceptor.loop)));
-            ports.add(port);
         }
     }
 
-    /** The first call opens the doors. Cheap, since the gateway's loop makes it. */
+    /** The first call opens the doors. */
     public void onVenue(Venue latest) {
-        boolean first = venue == null;
         venue = latest;
-        if (first) {
-            acceptor.loop.post(() -> ports.forEach(Port::open));
-        }
     }
 
     /** The latest keys and listing. There are some once {@link #holdsLease} has been true, and for any connection of most doors. */

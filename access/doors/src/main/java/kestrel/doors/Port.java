@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class Port extends ChannelInboundHandlerAdapter {
     private static final int BACKLOG = 4096;
     private static final long ACCEPT_RETRY_MILLIS = 250;
-    /** So long a connection waits for a gateway that is starting. One that takes longer lacks funds, and should say so. */
-    private static final long START_MILLIS = 8000;
 
     private static final int LEAST_READ_BYTES = 512;
     /** One such read a turn, so that a flood from one connection leaves the others their share. */
@@ -65,14 +63,12 @@ final class Port extends ChannelInboundHandlerAdapter {
         acceptor = loop;
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
         server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
-        server.config().setAutoRead(false);
         server.pipeline().addLast(this);
         var _ = loop.register(server);
         CompletableFuture<Boolean> bound = new CompletableFuture<>();
         var _ = server.bind(new InetSocketAddress(address.host(), address.port()))
                 .addListener(result -> {
                     if (result.isSuccess()) {
-                        var _ = server.eventLoop().schedule(this::open, START_MILLIS, TimeUnit.MILLISECONDS);
                         bound.complete(true);
                     } else {
                         bound.completeExceptionally(new UncheckedIOException(
@@ -83,7 +79,7 @@ final class Port extends ChannelInboundHandlerAdapter {
         return bound;
     }
 
-    void open() {
+    private void open() {
         server.config().setAutoRead(unregistered.get() < MAX_UNREGISTERED);
     }
 

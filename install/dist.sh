@@ -31,7 +31,9 @@ gather() {
   mkdir -p "$1/bin"
   cp -R "$builds/$version/lib" "$1/lib"
   cp "$root/install/kestrel" "$root/install/launch.sh" "$1/bin/"
-  cp -R "$root"/{LICENSE,README.md,CHANGELOG.md,docs,install/systemd,install/prometheus} "$1/"
+  cp -R "$root"/{LICENSE,README.md,CHANGELOG.md,docs,journal,install/systemd,install/prometheus} "$1/"
+  # The manual and the journal link to these pages.
+  (cd "$root" && cp --parents -R {access,base,frame,hosting,services,verify,verify/model}/README.md verify/{known-issues,mutations} "$1/")
   tar -cf - -C "$root" --exclude=target --exclude=node_modules --exclude=__pycache__ examples | tar -xf - -C "$1"
 }
 

@@ -3,6 +3,7 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayDeque;
+import kestrel.doors.Stall;
 import kestrel.fix.wire.Fields;
 
 /**
@@ -97,6 +98,10 @@ final class Confirmations {
             return seq;
         }
         return 0;
+    }
+
+    void excuse(Stall stall) {
+        progressNanos = stall.excuse(progressNanos);
     }
 
     /** Returns false if the client has kept the session stalled for too long. */

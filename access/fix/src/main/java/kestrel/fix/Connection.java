@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import kestrel.doors.Login;
+import kestrel.doors.Stall;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
@@ -34,6 +35,7 @@ public final class Connection {
     private final Framer framer = new Framer();
     private @Nullable Session session;
     private long deadlineNanos;
+    private long tickedNanos;
     private boolean deaf;
 
     /** The wire is the thread's, and the seats are the gateway's. */
@@ -42,7 +44,8 @@ public final class Connection {
         this.thread = new GuardedThread(thread, this::onBug);
         this.wire = wire;
         this.seats = seats;
-        deadlineNanos = thread.platform().nanos() + PATIENCE_NANOS;
+        tickedNanos = thread.platform().nanos();
+        deadlineNanos = tickedNanos + PATIENCE_NANOS;
         this.thread.after(Duration.ofNanos(TICK_NANOS), this::tick);
     }
 
@@ -228,8 +231,19 @@ public final class Connection {
         }
     }
 
+    private void excuse(Stall stall) {
+        if (deadlineNanos != NEVER) {
+            deadlineNanos = stall.excuse(deadlineNanos - PATIENCE_NANOS) + PATIENCE_NANOS;
+        }
+        if (session != null) {
+            session.excuse(stall);
+        }
+    }
+
     private void tick() {
         long nowNanos = thread.platform().nanos();
+        Stall.between(tickedNanos, nowNanos, TICK_NANOS).ifPresent(this::excuse);
+        tickedNanos = nowNanos;
         if (nowNanos > deadlineNanos && deaf) {
             socket.close();
         } else if (nowNanos > deadlineNanos && (session == null || session.isListening())) {

@@ -18,6 +18,7 @@ import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
+import kestrel.doors.Stall;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
@@ -93,6 +94,10 @@ final class Session implements SessionContext, Inbound.Listener {
     private boolean awake;
     private long stageNanos;
     private long heardNanos;
+    /** When the TestRequest that asks whether the client is alive was sent. */
+    private long probedNanos;
+
+    private long probeSeq;
     private long spokeNanos;
     private long sealedNanos;
     private long spokenSeq;
@@ -336,6 +341,16 @@ final class Session implements SessionContext, Inbound.Listener {
     @Override
     public long tapePass() {
         return thread.directory().venue().digestOfKeys();
+    }
+
+    void excuse(Stall stall) {
+        probedNanos = stall.excuse(probedNanos);
+        if (stage == Stage.DRAINING || stage == Stage.ENDING) {
+            stageNanos = stall.excuse(stageNanos);
+        }
+        if (parts != null) {
+            parts.confirmations.excuse(stall);
+        }
     }
 
     void tick(long nowNanos) {
@@ -606,12 +621,18 @@ final class Session implements SessionContext, Inbound.Listener {
     private void keepAlive(Parts open, long nowNanos) {
         MessageStore store = open.store;
         long allowanceNanos = logon.allowanceNanos();
+        if (probing && open.outbound.sentSeq() < probeSeq && store.tape.isWriting()) {
+            // It leaves only once it is durable, and that wait is the venue's.
+            probedNanos = nowNanos;
+        }
         if (!open.confirmations.tick(nowNanos, open.outbound)) {
             logOut(TOO_SLOW);
-        } else if (nowNanos - heardNanos > 2 * allowanceNanos && !connection.isFull()) {
+        } else if (probing && nowNanos - probedNanos > allowanceNanos && !connection.isFull()) {
             logOut("timed_out: no answer to a TestRequest");
         } else if (nowNanos - heardNanos > allowanceNanos && !probing) {
             probing = true;
+            probedNanos = nowNanos;
+            probeSeq = store.nextSeq();
             open.confirmations.ask();
         } else if (store.nextSeq() == spokenSeq && nowNanos - spokeNanos >= heartbeatNanos - Connection.TICK_NANOS) {
             store.send(new PlainMessage(FIX44MsgTypes.Heartbeat));

@@ -36,6 +36,7 @@ import java.util.List;
 import kestrel.doors.Directory;
 import kestrel.doors.Doors;
 import kestrel.doors.Login;
+import kestrel.doors.Stall;
 import kestrel.platform.ConnectionShares;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -242,6 +243,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 && nowNanos - Math.max(readingSinceNanos, changedNanos) > Limits.REQUEST_NANOS) {
             refuse(new HttpError(408, "too_slow", "the request did not arrive within 5 seconds"));
             serveNext();
+        }
+    }
+
+    @Override
+    public void excuse(Stall stall) {
+        if (serving == null) {
+            changedNanos = stall.excuse(changedNanos);
+        }
+        if (readingSinceNanos != NOT_STARTED) {
+            readingSinceNanos = stall.excuse(readingSinceNanos);
         }
     }
 

@@ -25,7 +25,7 @@ final class Limits {
     static final long LEAST_SILENCE_NANOS = 1_000_000_000;
     /** A WebSocket with this much unsent is closed. */
     static final long UNSENT_BYTES = 32 << 20;
-    /** The most that a private stream sends between two pings. A link must carry it within the limit of silence. */
+    /** The most that a stream sends between two pings. A link must carry it within the limit of silence. */
     static final int UNPINGED_BYTES = 32 * 1024;
     /** Beyond this many unanswered reads a WebSocket's reads wait, and beyond as many other calls all its operations do. */
     static final int OPEN_CALLS = 256;
@@ -36,6 +36,9 @@ final class Limits {
     static final int WAITING_BYTES = 128 * 1024;
     /** For funds to give a named session to a new connection. */
     static final long UPGRADE_NANOS = 5_000_000_000L;
+
+    /** For what came before a peer's close frame to be answered. */
+    static final long CLOSE_NANOS = 5_000_000_000L;
 
     /** A WebSocket that sends more malformed operations than this within a second is closed. */
     static final int MISTAKES = 100;

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
+import kestrel.doors.Stall;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -29,6 +30,9 @@ final class Shift {
     /** Has deadlines, which are looked at a few times a second. */
     interface Watched {
         void check(long nowNanos);
+
+        /** Moves on the deadlines that are the peer's to keep. */
+        void excuse(Stall stall);
 
         /** Whatever the work throws ends this connection, and nothing else. */
         void attempt(Runnable work);
@@ -48,6 +52,7 @@ final class Shift {
     private final Set<Watched> watched = new LinkedHashSet<>();
     private final Map<Use, KeySession> sessions = new HashMap<>();
     private final Json json = new Json();
+    private long checkedNanos;
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
@@ -55,6 +60,7 @@ final class Shift {
         this.routes = routes;
         this.prices = prices;
         this.ledger = ledger;
+        checkedNanos = nanos();
         // Posted, since a timer that throws is dropped in silence.
         var _ = timer.scheduleWithFixedDelay(
                 () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
@@ -135,6 +141,9 @@ final class Shift {
 
     private void check() {
         long nowNanos = nanos();
+        Stall.between(checkedNanos, nowNanos, TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS))
+                .ifPresent(stall -> watched.forEach(connection -> connection.excuse(stall)));
+        checkedNanos = nowNanos;
         List.copyOf(watched).forEach(connection -> connection.attempt(() -> connection.check(nowNanos)));
         sessions.values().removeIf(session -> session.check(nowNanos));
         // So that one large answer is not kept for ever.

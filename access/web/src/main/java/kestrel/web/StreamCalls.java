@@ -85,6 +85,10 @@ final class StreamCalls {
         return hasAskedForGuard;
     }
 
+    boolean hasOpenWithEffect() {
+        return openWithEffect > 0;
+    }
+
     boolean hasRoomForRenewal() {
         return openWithEffect < 2 * Limits.OPEN_CALLS;
     }

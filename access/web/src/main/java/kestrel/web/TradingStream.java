@@ -132,8 +132,8 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
-    public boolean needsPongs() {
-        return true;
+    public boolean hasServedAll() {
+        return backlog.isEmpty() && client.outstanding() == 0 && !calls.hasOpenWithEffect() && reports.size() == 0;
     }
 
     @Override
@@ -406,6 +406,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         calls.writeReplies();
         serveBacklog();
         countMemory();
+        socket.confirmCloseIfServed();
     }
 
     private void sendReports() {

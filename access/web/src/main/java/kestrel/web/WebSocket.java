@@ -34,6 +34,7 @@ import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import kestrel.doors.Doors;
 import kestrel.doors.Login;
+import kestrel.doors.Stall;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +44,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     interface Stream {
         void onMessage(ByteBuf message);
 
-        /** Whether its peer's pongs may come to stand for the peer's life, so that pings must not queue behind much. */
-        default boolean needsPongs() {
-            return false;
-        }
-
-        /** Whether they may do so already. A long message then goes in fragments, with pings between them. */
+        /** Whether its peer's pongs stand for the peer's life. A long message then goes in fragments, with pings between them. */
         default boolean isGuarded() {
             return false;
         }
@@ -67,6 +63,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
         /** Called a few times a second. What it throws closes the socket. */
         default void check() {}
+
+        /** Whether all that the peer sent has been acted on or refused. Until then, its close is not confirmed. */
+        default boolean hasServedAll() {
+            return true;
+        }
 
         /** Called once. Nothing is sent afterwards. */
         void onClose();
@@ -132,6 +133,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     private long fragmentBytes;
     private long streamBytes;
     private boolean flushDue;
+    /** The peer has sent its close frame, and waits for ours. */
+    private boolean closing;
+
     private boolean closed;
 
     private WebSocket(Shift shift, Login login, Channel channel, Footprint footprint) {
@@ -186,7 +190,14 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
         FullHttpRequest upgrade =
                 new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
-        upgrade.headers().set(headers);
+        // Netty reads only the first line of a header, and some only whole, so it is told what was found here.
+        upgrade.headers()
+                .set(headers)
+                .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE);
+        if (subprotocol != null) {
+            upgrade.headers().set(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, subprotocol);
+        }
         var _ = new WebSocketServerHandshaker13(request.uri(), subprotocol, FRAMES).handshake(channel, upgrade);
         channel.pipeline().addLast(new Utf8FrameValidator(false), socket.new Fragments(), socket);
         channel.config().setAutoRead(true);
@@ -221,21 +232,21 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     /** Closes the socket instead, if the client is too far behind. */
     void send(Json message) {
-        if (closed) {
-            return;
-        }
-        ByteBuf text = message.copy(channel.alloc());
-        if (stream == null || !stream.needsPongs()) {
-            write(new TextWebSocketFrame(text));
-        } else if (admits(text)) {
-            queueAmongPings(text, stream.isGuarded() ? Limits.UNPINGED_BYTES : Integer.MAX_VALUE);
+        if (!closed) {
+            send(message.copy(channel.alloc()), true);
         }
     }
 
     void send(Encoder message) {
         if (!closed) {
-            write(new BinaryWebSocketFrame(
-                    channel.alloc().directBuffer(message.size()).writeBytes(message.array(), 0, message.size())));
+            send(channel.alloc().directBuffer(message.size()).writeBytes(message.array(), 0, message.size()), false);
+        }
+    }
+
+    /** For the stream to call when {@link Stream#hasServedAll} may have become true. */
+    void confirmCloseIfServed() {
+        if (closing && stream != null && stream.hasServedAll() && end()) {
+            sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
         }
     }
 
@@ -302,6 +313,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         footprint.count();
         if (!closed && stream != null) {
             attempt(stream::check);
+            confirmCloseIfServed();
         }
         if (closed) {
             boolean isRevoked = !shift.loop.doors().directory().isCurrent(login);
@@ -315,6 +327,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
                 close(new HttpError(503, "not_ready", "funds has not given the session to this connection; try again"));
             }
+        } else if (closing) {
+            if (nowNanos - heardNanos > Limits.CLOSE_NANOS) {
+                close(HttpError.unknown());
+            }
         } else if (!channel.config().isAutoRead()) {
             // A peer that is not being read cannot be blamed for silence. Nor has it been heard.
             heardNanos = nowNanos;
@@ -326,11 +342,17 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     }
 
     @Override
+    public void excuse(Stall stall) {
+        heardNanos = stall.excuse(heardNanos);
+        pingedNanos = stall.excuse(pingedNanos);
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
             if (withheld != null) {
                 close(HttpError.malformed(WAIT_FOR_UPGRADE));
-            } else if (!closed && stream != null && message instanceof WebSocketFrame frame) {
+            } else if (!closed && !closing && stream != null && message instanceof WebSocketFrame frame) {
                 heardNanos = shift.nanos();
                 stream.onHeard(allowedSilenceNanos());
                 onFrame(frame, stream);
@@ -384,19 +406,24 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     }
 
     /** Buffers on the way can hold seconds of output, and a ping by the clock comes behind all of that. */
-    private void queueAmongPings(ByteBuf text, int frameBytes) {
+    private void send(ByteBuf message, boolean isText) {
+        if (!admits(message)) {
+            return;
+        }
+        int frameBytes = stream != null && stream.isGuarded() ? Limits.UNPINGED_BYTES : Integer.MAX_VALUE;
         boolean isLast = false;
         for (boolean isFirst = true; !isLast; isFirst = false) {
-            isLast = text.readableBytes() <= frameBytes;
-            ByteBuf piece = isLast ? text : text.readRetainedSlice(frameBytes);
+            isLast = message.readableBytes() <= frameBytes;
+            ByteBuf piece = isLast ? message : message.readRetainedSlice(frameBytes);
             if (unpingedBytes + piece.readableBytes() > Limits.UNPINGED_BYTES) {
                 queue(nextPing());
             }
             unpingedBytes += piece.readableBytes();
-            queue(
-                    isFirst
-                            ? new TextWebSocketFrame(isLast, 0, piece)
-                            : new ContinuationWebSocketFrame(isLast, 0, piece));
+            if (isFirst) {
+                queue(isText ? new TextWebSocketFrame(isLast, 0, piece) : new BinaryWebSocketFrame(isLast, 0, piece));
+            } else {
+                queue(new ContinuationWebSocketFrame(isLast, 0, piece));
+            }
         }
         if (unpingedBytes > Limits.UNPINGED_BYTES) {
             unsplitSent++;
@@ -424,8 +451,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                         .directBuffer(ping.content().readableBytes())
                         .writeBytes(ping.content())));
             case CloseWebSocketFrame _ -> {
-                end();
-                sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+                closing = true;
+                confirmCloseIfServed();
             }
             default -> served.onMessage(frame.content());
         }

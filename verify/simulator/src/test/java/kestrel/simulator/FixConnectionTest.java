@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,17 @@ class FixConnectionTest extends FixScene {
         ann.send(buy("a", 1, 1, 10)).expectOnly("150=0");
     }
 
+    @Test
+    void aGatewayThatHasStoodStillAsksBeforeItTakesAClientForDead() {
+        send("35=A|98=0|108=1" + ann.credential);
+        run(500);
+        gateway(0).host.pause(Duration.ofSeconds(3));
+        run(3700);
+        assertThat(socket.written.toString()).contains("35=A").doesNotContain("timed_out");
+        run(10_000);
+        assertThat(socket.written.toString()).containsSubsequence("35=1", "timed_out");
+    }
+
     private void logOn() {
         send("35=A|98=0|108=30" + ann.credential);
     }
@@ -84,6 +96,7 @@ class FixConnectionTest extends FixScene {
 
     /** What is written to it never leaves, so it does not close by itself. */
     private static final class StuckSocket implements ClientSocket {
+        final StringBuilder written = new StringBuilder();
         boolean closed;
         boolean paused;
         boolean broken;
@@ -107,7 +120,9 @@ class FixConnectionTest extends FixScene {
         }
 
         @Override
-        public void write(ByteBuf bytes) {}
+        public void write(ByteBuf bytes) {
+            written.append(bytes.toString(StandardCharsets.ISO_8859_1));
+        }
 
         @Override
         public void pauseReading(boolean nowPaused) {

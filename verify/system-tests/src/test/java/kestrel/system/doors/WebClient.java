@@ -141,6 +141,10 @@ final class WebClient implements AutoCloseable {
             connection.join().request(1);
         }
 
+        void sendClose() {
+            connection.join().sendClose(WebSocket.NORMAL_CLOSURE, "").join();
+        }
+
         void abort() {
             connection.join().abort();
         }

@@ -1,15 +1,19 @@
 package kestrel.system.doors;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static kestrel.system.doors.Jsons.assertAll;
 import static kestrel.system.doors.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Allowance;
@@ -18,6 +22,7 @@ import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.market.ItemCodec;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.system.doors.WebClient.Socket;
 import org.junit.jupiter.api.AfterAll;
@@ -114,6 +119,57 @@ class WebTradingTest {
         post(maker, 1, "sell", "10", "5", pair, ",'resent':true").is(422, "{'error':'not_received'}");
         post(maker, 1, "sell", "10", "5", pair, "").is(422, "{'error':'not_received','repeated':true}");
         post(maker, 4, "sell", "10", "5", pair, ",'resent':1").is(400, "{}");
+    }
+
+    @Test
+    void whatComesBeforeACloseIsActedOnBeforeTheCloseIsConfirmed() throws InterruptedException {
+        Socket stream = web.stream("accounts=" + maker);
+        stream.send(LongStream.rangeClosed(1, 400)
+                .mapToObj(id -> op("cancel", amend(1000 + id, id, "")))
+                .collect(Collectors.joining(",", "[", "]")));
+        stream.sendClose();
+
+        assertThat(stream.closeCode.join()).isEqualTo(1000);
+        assertThat(status(maker, 1400).is(200, "{}").required("state").asString())
+                .isNotEqualTo("unknown");
+    }
+
+    @Test
+    void theMarketFeedHasPingsAmongItsData() throws InterruptedException {
+        Socket feed = web.open("/v1/market?pairs=" + pair);
+        feed.next("depth");
+        for (int id = 1, bytes = 0; bytes < 100_000; id += 2) {
+            post(maker, id, "sell", "10", "1", pair, "").is(200, "{}");
+            bytes += feed.next().toString().length();
+            web.post("/v1/cancels", amend(id + 1, id, "")).is(200, "{}");
+            bytes += feed.next().toString().length();
+        }
+        assertThat(feed.mostUnpinged.get()).isLessThanOrEqualTo(32 * 1024);
+    }
+
+    @Test
+    void aHandshakeMaySpreadItsChoicesOverListsAndLines() throws IOException {
+        var address = venue.httpAddress(0);
+        var key = venue.folder().trader();
+        try (var link = new java.net.Socket(address.host(), address.port())) {
+            String upgrade = """
+                    GET /v1/market?pairs=%s HTTP/1.1
+                    Host: h
+                    Upgrade: websocket, h2c
+                    Connection: keep-alive
+                    Connection: upgrade
+                    Sec-WebSocket-Key: a
+                    Sec-WebSocket-Version: 13
+                    Sec-WebSocket-Protocol: json
+                    Sec-WebSocket-Protocol: %s
+                    Authorization: Bearer %s:%s
+
+                    """.formatted(pair, ItemCodec.SUBPROTOCOL, key.id(), key.secret());
+            link.getOutputStream().write(upgrade.replace("\n", "\r\n").getBytes(ISO_8859_1));
+            var answer = new BufferedReader(new InputStreamReader(link.getInputStream(), ISO_8859_1));
+            assertThat(answer.lines().takeWhile(line -> !line.isEmpty()))
+                    .contains("HTTP/1.1 101 Switching Protocols", "sec-websocket-protocol: " + ItemCodec.SUBPROTOCOL);
+        }
     }
 
     @Test

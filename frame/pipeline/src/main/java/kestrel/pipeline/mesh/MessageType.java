@@ -158,5 +158,7 @@ public enum MessageType {
     /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
     ASK_LEDGER_COPIED,
     /** Between the groups of a standby with several partitions: how far the sender's log is consistent with the others. */
-    STANDBY_CUT
+    STANDBY_CUT,
+    /** Between the members of a group, as a link opens and after each change: the sender's incarnation, and the highest on its disk. */
+    INCARNATIONS
 }

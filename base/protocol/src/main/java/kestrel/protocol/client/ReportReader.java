@@ -147,34 +147,36 @@ public final class ReportReader {
             phase = new Notice.PhaseChanged(blob.varint(), PhaseChange.read(blob));
             return ReportRecord.PHASE;
         }
-        if (kind == ReportRecord.LADDER_KIND || kind == ReportRecord.FIRM_LADDER_KIND) {
-            ladder.read(blob);
-            return ReportRecord.LADDER;
-        }
-        if (kind == ReportRecord.CASCADE_KIND) {
-            cascade = CascadeMark.read(blob);
-            return ReportRecord.CASCADE;
-        }
-        if (kind == ReportRecord.LEVEL_KIND) {
-            levelIsNext = true;
-            lastQuote = blob.hasRemaining() ? blob.varint() : 0;
-        }
-        if (kind == ReportRecord.DETAIL_KIND) {
-            int code = blob.u8();
-            detail = code < Detail.values().length ? Detail.values()[code] : null;
-        } else if (kind == ReportRecord.REBATE_KIND) {
-            nextRebate = blob.varint();
-        } else if (kind == ReportRecord.KEPT_PLACE_KIND) {
-            keptId = blob.signed();
-        } else if (kind == ReportRecord.FIRM_DONE_KIND) {
-            makerAccount = blob.varint();
-            makerOrder = blob.varint();
-            side = blob.code(Side.values());
-            subject = Subject.MAKER;
-            outcome = Outcome.SELF_TRADE;
-            makerIsLevel = false;
-            inUncross = false;
-            return ReportRecord.DONE;
+        switch (kind) {
+            case ReportRecord.LADDER_KIND, ReportRecord.FIRM_LADDER_KIND -> {
+                ladder.read(blob);
+                return ReportRecord.LADDER;
+            }
+            case ReportRecord.CASCADE_KIND -> {
+                cascade = CascadeMark.read(blob);
+                return ReportRecord.CASCADE;
+            }
+            case ReportRecord.LEVEL_KIND -> {
+                levelIsNext = true;
+                lastQuote = blob.hasRemaining() ? blob.varint() : 0;
+            }
+            case ReportRecord.DETAIL_KIND -> {
+                int code = blob.u8();
+                detail = code < Detail.values().length ? Detail.values()[code] : null;
+            }
+            case ReportRecord.REBATE_KIND -> nextRebate = blob.varint();
+            case ReportRecord.KEPT_PLACE_KIND -> keptId = blob.signed();
+            case ReportRecord.FIRM_DONE_KIND -> {
+                makerAccount = blob.varint();
+                makerOrder = blob.varint();
+                side = blob.code(Side.values());
+                subject = Subject.MAKER;
+                outcome = Outcome.SELF_TRADE;
+                makerIsLevel = false;
+                inUncross = false;
+                return ReportRecord.DONE;
+            }
+            default -> {}
         }
         return ReportRecord.LATER;
     }

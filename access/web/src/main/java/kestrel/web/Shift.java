@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
+import kestrel.doors.Stall;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -34,6 +35,9 @@ final class Shift {
     /** Has deadlines, which are looked at a few times a second. */
     interface Watched {
         void check(long nowNanos);
+
+        /** Moves on the deadlines that are the peer's to keep. */
+        void excuse(Stall stall);
 
         /** Whatever the work throws ends this connection, and nothing else. */
         void attempt(Runnable work);
@@ -55,6 +59,7 @@ final class Shift {
     private final Json json = new Json();
     private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
     private final CharBuffer decoded = CharBuffer.allocate(Limits.BODY_BYTES);
+    private long checkedNanos;
 
     Shift(DoorLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
         this.loop = loop;
@@ -62,6 +67,7 @@ final class Shift {
         this.routes = routes;
         this.prices = prices;
         this.ledger = ledger;
+        checkedNanos = nanos();
         // Posted, since a timer that throws is dropped in silence.
         var _ = timer.scheduleWithFixedDelay(
                 () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
@@ -151,6 +157,9 @@ final class Shift {
 
     private void check() {
         long nowNanos = nanos();
+        Stall.between(checkedNanos, nowNanos, TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS))
+                .ifPresent(stall -> watched.forEach(connection -> connection.excuse(stall)));
+        checkedNanos = nowNanos;
         List.copyOf(watched).forEach(connection -> connection.attempt(() -> connection.check(nowNanos)));
         sessions.values().removeIf(session -> session.check(nowNanos));
         // So that one large answer is not kept for ever.

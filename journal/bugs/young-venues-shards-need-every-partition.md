@@ -7,4 +7,4 @@ The reads waited for their partition in places that all keys shared. `history` s
 
 **Fixes.** A lane takes a snapshot as soon as it has reached the order log. One that is stuck before the handover for 3 s, as with an empty disk, takes its twin's. Searches have places for each set of partitions that they wait for. `history` searches only those that have had the account.
 
-**Tests.** `AbsentPartitionTest.aYoungVenuesShardsRestart` and `aYoungVenuesTwinIsRefilledFromItsPeer`, `LedgerPagesTest` and `AbsentPartitionCommandsTest`.
+**Tests.** `GrowthTest.shardsRestartWithoutTheFirstPartitionSoonAfterItsSplit`, `AbsentPartitionTest.aYoungVenuesTwinIsRefilledFromItsPeer`, `LedgerPagesTest` and `AbsentPartitionCommandsTest`.

@@ -254,18 +254,8 @@ class AbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void aYoungVenuesShardsRestart() {
-        stopPartition();
-        machines(Role.MATCHING).forEach(twin -> twin.stop(false, Duration.ofMillis(100)));
-        run(3000);
-
-        ann.send(buy("sale", 4, 1, 10).replace("|54=1", "|54=2")).expect("150=0|11=sale");
-        ann.expect("150=F");
-    }
-
-    @Test
     void aYoungVenuesTwinIsRefilledFromItsPeer() {
-        stopPartition();
+        otherPartition().forEach(member -> member.stop(false, OUTAGE));
         Machine twin = cluster.holders(ServiceNames.derived(0, 2)).getFirst();
         twin.stop(true, Duration.ofMillis(100));
         twin.host.disk().wipe();

@@ -118,6 +118,23 @@ class GrowthTest {
     }
 
     @Test
+    void shardsRestartWithoutTheFirstPartitionSoonAfterItsSplit() {
+        Market market = new Market(1);
+        market.addPartition(0);
+        market.within(2, () -> market.isAt(Split.Stage.DONE));
+        market.pass(1);
+        market.cluster.holders(ServiceNames.funds(0)).forEach(member -> member.stop(false, Duration.ofHours(1)));
+        List<Machine> twins = market.cluster.machines.stream()
+                .filter(machine -> machine.process.role() == Role.MATCHING)
+                .toList();
+
+        twins.forEach(twin -> twin.stop(false, Duration.ofMillis(100)));
+        market.pass(1);
+
+        market.within(5, () -> twins.stream().allMatch(Machine::isLive));
+    }
+
+    @Test
     void allNewMembersMayLosePowerAtTheFork() {
         Market market = new Market(1);
         List<Machine> members = market.addPartition(0);

@@ -1,5 +1,7 @@
 package kestrel.system;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,9 +93,10 @@ class StandbyTest {
         }
     }
 
-    @Test
-    void aForcedPromotionKeepsTransfersAndListsTheOrdersThatItLost() throws IOException {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aForcedPromotionKeepsTransfersAndListsTheOrdersThatItLost(int partitions) throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"), "--partitions=" + partitions)) {
             first.upAndFund();
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 first.succeed("send", "--file=" + orders("0,1,new,1,BTC-USD,buy,limit,gtc,100,1,"));
@@ -124,7 +127,7 @@ class StandbyTest {
                 second.succeed("withdraw", "--batch=out", "--file=" + money());
                 assertThat(holdings(second)).as("after the same batch again").isEqualTo(kept);
                 second.succeed("partition add");
-                assertThat(second.folder.reload().spec().partitions()).isEqualTo(2);
+                assertThat(second.folder.reload().spec().partitions()).isEqualTo(partitions + 1);
                 second.succeed("audit");
             }
         }

@@ -32,6 +32,21 @@ class RelistTest extends Story {
     }
 
     @Test
+    void anotherPartitionMayHearOfTheNewListingFromItsShardFirst() {
+        FakeVenue two = new FakeVenue(2, Limits.DEFAULT);
+        two.advanceMillis(10);
+        two.run();
+        FakeClient.attached(two, 0, FakeVenue.OPERATOR, 1).ask(new Call.Operate(1, 1, RELIST));
+        two.advanceMillis(10);
+        two.run();
+
+        assertThat(two.groups.getLast().machine().state().isListed(two.listing.pairs().size()))
+                .isFalse();
+        assertThat(two.groups.getLast().machine().appliedStamp(two.listing.pairs().get(BTC_USD).shard()))
+                .isPositive();
+    }
+
+    @Test
     void aListOfThePairHasTheOrdersThatItsShardHasYetToEnd() {
         answers(buy(1, BTC_USD, 10, 5));
         client.ask(new AccountCall.ReadOrders(1, ANN, BTC_USD));

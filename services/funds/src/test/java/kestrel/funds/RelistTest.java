@@ -40,9 +40,16 @@ class RelistTest extends Story {
         two.advanceMillis(10);
         two.run();
 
-        assertThat(two.groups.getLast().machine().state().isListed(two.listing.pairs().size()))
+        assertThat(two.groups
+                        .getLast()
+                        .machine()
+                        .state()
+                        .isListed(two.listing.pairs().size()))
                 .isFalse();
-        assertThat(two.groups.getLast().machine().appliedStamp(two.listing.pairs().get(BTC_USD).shard()))
+        assertThat(two.groups
+                        .getLast()
+                        .machine()
+                        .appliedStamp(two.listing.pairs().get(BTC_USD).shard()))
                 .isPositive();
     }
 

@@ -194,6 +194,13 @@ groups:
         annotations:
           summary: A funds member cannot read the witness, so the loss of either site would stop trading
           action: kestrel standby status gives the cause. Restart nothing at the standby meanwhile.
+      - alert: KestrelWithdrawalsBlocked
+        expr: min by (cluster) (kestrel_payout_log_reached) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A funds leader cannot record payouts in the witness, so withdrawals are refused
+          action: kestrel venue show names the witness, and the leader's notes give the cause. With none, run kestrel venue witness.
       - alert: KestrelCertificateEnding
         expr: kestrel_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

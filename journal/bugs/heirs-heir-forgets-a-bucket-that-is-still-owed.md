@@ -17,3 +17,5 @@
 The runbook says how to hand the note on, and a backup that is taken with `--to` has it.
 
 **Test.** `verify/known-issues/cases/slow/heirs-heir-forgets-a-bucket-that-is-still-owed.py`, which is expected to fail.
+
+**Since 0.7.0** [the payout log](../payout-log.md) has replaced all of this, and its known issue and case are gone.

@@ -19,3 +19,5 @@ That took an old archive that was still owed its notice, or a member with a new 
 
 **Tests.** `PredecessorsTest.anOpenVenueSparesItsOwnStandbyAtAnOldArchivesPathAndStillOwesThatArchive`, and `anOpenVenueStillEndsTheOldClustersStandby` for what must not change.
 `verify/known-issues/cases/slow/late-notice-ends-a-standby-on-an-old-archives-storage.py` is expected to fail.
+
+**Since 0.7.0** [the payout log](../payout-log.md) has replaced all of this, and its known issue and case are gone.

@@ -17,3 +17,5 @@
 The runbook says to delete `watched/` in such an archive, so that a restore from it needs the operator's word.
 
 **Test.** `verify/known-issues/cases/slow/promoted-standby-forgets-an-archive-that-is-still-owed.py`, which is expected to fail.
+
+**Since 0.7.0** [the payout log](../payout-log.md) has replaced all of this, and its known issue and case are gone.

@@ -13,3 +13,5 @@
 **Cost.** While that storage hangs, a member's start takes 5 s longer.
 
 **Test.** `PredecessorsTest.aMemberTakesBackItsMarkInStorageThatItGaveUpOnceThatComesBack`.
+
+**Since 0.7.0** [the payout log](../payout-log.md) has replaced all of this, and its known issue and case are gone.

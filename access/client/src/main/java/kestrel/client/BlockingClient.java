@@ -208,6 +208,11 @@ public final class BlockingClient implements AutoCloseable {
         return await(Client::venue);
     }
 
+    /** See {@link Client#rebook}. */
+    public Reply.Unbooked rebook(int partition, boolean books, long from) {
+        return await(client -> client.rebook(partition, books, from));
+    }
+
     /** See {@link Client#sync}. */
     public void sync() {
         await(Client::sync);

@@ -230,6 +230,7 @@ final class Calls {
             case Reply.Transferred transferred -> answer(transferred.callId(), reply);
             case Reply.Decided decided -> answer(decided.callId(), reply);
             case Reply.Configured configured -> answer(configured.callId(), reply);
+            case Reply.Unbooked unbooked -> answer(unbooked.callId(), reply);
             case Reply.Progress progress -> answer(progress.callId(), reply);
             case Reply.Pauses pauses -> answer(pauses.callId(), reply);
             case Reply.Places places -> answer(places.callId(), reply);
@@ -275,6 +276,18 @@ final class Calls {
         } else if (reason == Reason.VENUE_HALTED) {
             // It lasts until a person acts, so the caller should hear at once.
             refuse(call, reason, "withdrawals are off until an operator opens the venue");
+        } else if (reason == Reason.NO_WITNESS) {
+            refuse(call, reason, "withdrawals are off until an operator names a witness with kestrel venue witness W");
+        } else if (reason == Reason.AWAITS_REBOOKING) {
+            // It was paid, so the caller must not take this for a withdrawal that never happened.
+            fail(
+                    call,
+                    new ClientException(reason, "it was paid before a restore, and waits for kestrel venue rebook"),
+                    0);
+        } else if (reason == Reason.WITNESS_AWAY) {
+            fail(call, new ClientException(reason, "the venue's witness does not answer"), 0);
+        } else if (reason == Reason.SUPERSEDED) {
+            fail(call, new ClientException(reason, "another venue has taken the payouts over; ask that one"), 0);
         } else if (reason == Reason.AT_CAPACITY && call.isTransfer()) {
             // So does this, since accounts and balances are never closed.
             refuse(

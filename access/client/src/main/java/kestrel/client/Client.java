@@ -389,6 +389,11 @@ public final class Client implements Agent {
         return query(queries -> queries.venue(0, 0));
     }
 
+    /** For the venue's operator. See {@link kestrel.protocol.funds.Call.Rebook}. */
+    public CompletableFuture<Reply.Unbooked> rebook(int partition, boolean books, long from) {
+        return query(queries -> queries.rebook(partition, books, from));
+    }
+
     /**
      * Completes once the listener has had every event caused by the requests that funds has answered so far, to this
      * client or to any other, and every notice and reversal so far.

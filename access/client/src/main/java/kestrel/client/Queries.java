@@ -209,6 +209,10 @@ final class Queries {
                 .thenCombine(balances(reversal.base().receiver()), (_, _) -> venue);
     }
 
+    CompletableFuture<Reply.Unbooked> rebook(int partition, boolean books, long from) {
+        return calls.make(partition, id -> new Call.Rebook(id, books, from), Reply.Unbooked.class);
+    }
+
     CompletableFuture<Venue> venue(int partition, long leastVersion) {
         return calls.make(partition, id -> new Call.ReadVenue(id, leastVersion), Reply.Configured.class)
                 .thenApply(Reply.Configured::venue);

@@ -17,8 +17,10 @@ public final class TransferBatch {
      *
      * @param repeated rows that an earlier sending had already decided
      * @param failures rows that moved nothing, by index in the batch; they are the same on every rerun
+     * @param epoch the venue's, or zero if it has no witness. Pay on no answer with a lower one than you have seen
+     * @param drill whether the venue is a rehearsal, whose withdrawals nobody may pay
      */
-    public record Result(long repeated, List<Reply.Transferred.Failure> failures) {}
+    public record Result(long repeated, List<Reply.Transferred.Failure> failures, long epoch, boolean drill) {}
 
     private static final int HASHED_AT_ONCE_BYTES = 16 * 1024;
 

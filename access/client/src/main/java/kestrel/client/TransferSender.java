@@ -65,7 +65,8 @@ final class TransferSender {
         return result.thenCompose(all -> listings.get().partitions() == listing.partitions()
                 ? CompletableFuture.completedFuture(all)
                 : Calls.afterEffect(new TransferSender(calls, listings, batch, session, progress).send())
-                        .thenApply(again -> new TransferBatch.Result(all.repeated(), again.failures())));
+                        .thenApply(again -> new TransferBatch.Result(
+                                all.repeated(), again.failures(), again.epoch(), again.drill())));
     }
 
     private void sendChunk() {
@@ -100,7 +101,7 @@ final class TransferSender {
                             .count();
                     decided += rows.stream().filter(this::isOwn).count();
                     progress.accept(decided);
-                    onChunkDecided();
+                    onChunkDecided(reply);
                 })
                 .exceptionally(failure -> {
                     result.completeExceptionally(
@@ -117,7 +118,7 @@ final class TransferSender {
         return listing.partitionOf(row.account()) == partition;
     }
 
-    private void onChunkDecided() {
+    private void onChunkDecided(Reply.Transferred last) {
         inFlight--;
         while (!result.isDone() && nextIndex < batch.rows.size() && inFlight < Call.Transfers.MAX_IN_FLIGHT / 2) {
             sendChunk();
@@ -135,7 +136,7 @@ final class TransferSender {
             sendChunk();
         } else {
             failures.sort(Comparator.comparingLong(Reply.Transferred.Failure::row));
-            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures)));
+            result.complete(new TransferBatch.Result(repeated, List.copyOf(failures), last.epoch(), last.drill()));
         }
     }
 }

@@ -7,11 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.history.Page;
 import kestrel.history.Search;
-import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Stamp;
-import kestrel.protocol.Words;
-import kestrel.protocol.client.Closure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,7 @@ record Bookmark(long history, List<Long> positions, long sinceStamp) {
         Bookmark read = parse(text.split("-", -1));
         // Before the signature, since a restore changes the secret.
         if (read != null) {
-            requireHistory(read.history, history);
+            Epochs.requireHistory(read.history, history);
         }
         if (read == null
                 || !MessageDigest.isEqual(
@@ -42,12 +39,6 @@ record Bookmark(long history, List<Long> positions, long sinceStamp) {
             throw HttpError.malformed("the " + field.word + " is damaged, or is not from this venue");
         }
         return new Bookmark(history, read.positions, Math.max(sinceStamp, read.sinceStamp));
-    }
-
-    static void requireHistory(long ofPlace, long present) {
-        if (ofPlace != present) {
-            throw new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(ofPlace, present));
-        }
     }
 
     Search resume(Search search) {

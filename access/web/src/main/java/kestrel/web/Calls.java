@@ -108,7 +108,7 @@ final class Calls {
                 Custody.move(operation == Operation.WITHDRAW, fields, shift, login.key(), client.get());
             case SYNC -> client.get().sync().thenApply(_ -> (_, _) -> {});
             case HISTORY -> shift.ledger.fills(login.key(), account, fields, shift.markets());
-            case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets());
+            case LEDGER -> shift.ledger.records(login.key(), fields, shift.markets(), shift.witness());
             case ORDER_FEED -> shift.ledger.orderEvents(login.key(), fields, shift.markets());
             case LISTING -> listing(shift, client);
             case KEY -> completedFuture((_, out) -> writeKey(login.key(), out));
@@ -235,7 +235,7 @@ final class Calls {
         }
         String[] parts = page.split("-", -1);
         if (parts.length > 2) {
-            Bookmark.requireHistory(Long.parseLong(parts[2]), markets.listing().history());
+            Epochs.requireHistory(Long.parseLong(parts[2]), markets.listing().history());
         }
         return new FillsMark(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
     }

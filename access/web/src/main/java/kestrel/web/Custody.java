@@ -61,6 +61,7 @@ final class Custody {
                         out.number("account", account).text("asset", asset.name());
                         out.amount("amount", units, markets.unitSize(asset.id()));
                         out.flag("repeated", result.repeated() > 0);
+                        Epochs.write(result.epoch(), result.drill(), out);
                     };
                 });
     }

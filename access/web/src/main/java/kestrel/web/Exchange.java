@@ -24,17 +24,17 @@ import kestrel.client.Client;
 import kestrel.client.Markets;
 import kestrel.doors.DoorLoop;
 import kestrel.doors.Login;
-import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
-import kestrel.protocol.client.Closure;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer. It belongs to its loop's thread. Only the first answer counts. */
 public final class Exchange {
     /** Any request may name, in its query, the history that it belongs to. */
     static final String HISTORY = "history";
+
+    private static final String EPOCH = "epoch";
 
     /** A header or a parameter, beside its text. */
     static final int ENTRY_BYTES = 160;
@@ -176,9 +176,10 @@ public final class Exchange {
 
     Fields query() {
         Map<String, List<String>> parameters = target.parameters();
-        if (parameters.containsKey(HISTORY)) {
+        if (parameters.containsKey(HISTORY) || parameters.containsKey(EPOCH)) {
             parameters = new LinkedHashMap<>(parameters);
             parameters.remove(HISTORY);
+            parameters.remove(EPOCH);
         }
         return Fields.ofQuery(parameters);
     }
@@ -234,11 +235,15 @@ public final class Exchange {
             if (!named.matches("[0-9]{1,18}")) {
                 throw HttpError.malformed("history must be the number that the listing gave");
             }
-            long current = markets().listing().history();
-            if (Long.parseLong(named) != current) {
-                throw new HttpError(
-                        410, Words.of(Closure.HISTORY_ENDED), History.ended(Long.parseLong(named), current));
+            Epochs.requireHistory(Long.parseLong(named), markets().listing().history());
+        }
+        for (String named : target.parameters().getOrDefault(EPOCH, List.of())) {
+            if (!named.matches("[0-9]{1,18}")) {
+                throw HttpError.malformed("epoch must be a number that a venue gave");
             }
+            Epochs.require(
+                    Long.parseLong(named),
+                    loop().doors().directory().venue().witness().epoch());
         }
     }
 

@@ -12,6 +12,7 @@ import kestrel.history.Search;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
+import kestrel.protocol.payout.PayoutWitness;
 
 /** Searches the ledger, however old. These do not pass through funds, so the key's rights are checked here. Safe from any thread. */
 final class LedgerPages {
@@ -51,7 +52,7 @@ final class LedgerPages {
     }
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
-    CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets) {
+    CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets, PayoutWitness witness) {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(Kind.SETTLED, key, () -> ledger.settledPage(search))
@@ -59,14 +60,14 @@ final class LedgerPages {
                         ? search(Kind.CURRENT, key, () -> ledger.currentPage(search))
                         : CompletableFuture.completedFuture(page))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().signing()));
+                        key, page, from.after(page), cluster.secret().get().signing(), witness));
     }
 
     /** The same, with only what is settled already. */
-    CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
+    CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from, PayoutWitness witness) {
         return search(Kind.STREAMED, key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page -> new PostTrade(
-                        key, page, from.after(page), cluster.secret().get().signing()));
+                        key, page, from.after(page), cluster.secret().get().signing(), witness));
     }
 
     /** A page of the feed of orders. */

@@ -10,7 +10,9 @@ import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReversedFill;
 import kestrel.protocol.funds.Fill;
 import kestrel.protocol.ledger.LedgerRecord;
+import kestrel.protocol.ledger.RecordIds;
 import kestrel.protocol.operate.ReverseTrade;
+import kestrel.protocol.payout.PayoutWitness;
 
 /** Writes a page of the post-trade feed: trades, transfers and reversals. A key sees only its own accounts' side of each. */
 final class PostTrade implements Calls.Body {
@@ -19,8 +21,10 @@ final class PostTrade implements Calls.Body {
     private final Key key;
     private final Page page;
     private final String cursor;
+    private final PayoutWitness witness;
 
-    PostTrade(Key key, Page page, Bookmark next, String secret) {
+    PostTrade(Key key, Page page, Bookmark next, String secret, PayoutWitness witness) {
+        this.witness = witness;
         this.key = key;
         this.page = page;
         this.next = next;
@@ -70,6 +74,12 @@ final class PostTrade implements Calls.Body {
                 if (!record.transfer.keyId.isEmpty()) {
                     out.text("key", record.transfer.keyId);
                 }
+                if (record.transfer.id != null) {
+                    out.text("id", record.transfer.id.toString());
+                }
+                if (record.transfer.rebooked) {
+                    out.flag("rebooked", true);
+                }
                 out.endObject();
             } else if (reversal != null
                     && (sees(reversal.base().payer()) || sees(reversal.base().receiver()))) {
@@ -81,6 +91,7 @@ final class PostTrade implements Calls.Body {
             }
         });
         out.endArray().text("cursor", cursor).flag("more", !isLast());
+        Epochs.write(witness.epoch(), witness.drill(), out);
     }
 
     /** A reversal from before release 0.3.0 has only the trade's pair and number. */
@@ -89,6 +100,15 @@ final class PostTrade implements Calls.Body {
         out.object().text("type", type).number("time_us", timeMicros);
         out.number("history", markets.listing().historyAt(match == null ? timeMicros : match.timeMicros()));
         out.text("pair", markets.pair(trade.pair()).name()).number("trade_seq", trade.tradeSeq());
+        out.text(
+                "id",
+                RecordIds.of(
+                        type,
+                        markets.listing(),
+                        timeMicros,
+                        trade.pair(),
+                        trade.tradeSeq(),
+                        match == null ? timeMicros : match.timeMicros()));
         if (match != null) {
             Reports.writeTerms(trade.pair(), match.price(), match.quantity(), markets, out);
             out.word("taker_side", match.takerSide());

@@ -61,7 +61,7 @@ final class PostTradeStream implements WebSocket.Stream {
         reading = socket.isWritable();
         if (reading) {
             var _ = shift.ledger
-                    .settledRecords(socket.login.key(), place)
+                    .settledRecords(socket.login.key(), place, shift.witness())
                     .whenComplete(
                             (page, failure) -> shift.loop.post(() -> socket.attempt(() -> onPage(page, failure))));
         }

@@ -20,6 +20,7 @@ import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
+import kestrel.protocol.payout.PayoutWitness;
 
 /** What the connections on one of the door's threads share. */
 final class Shift {
@@ -148,5 +149,9 @@ final class Shift {
         sessions.values().removeIf(session -> session.check(nowNanos));
         // So that one large answer is not kept for ever.
         var _ = json();
+    }
+
+    PayoutWitness witness() {
+        return loop.doors().directory().venue().witness();
     }
 }

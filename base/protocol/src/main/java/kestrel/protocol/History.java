@@ -35,6 +35,10 @@ public record History(long number, long afterMicros) {
 
     /** What to tell whoever comes with something from another history. */
     public static String ended(long theirs, long current) {
+        if (theirs > current) {
+            return "history " + theirs + " began after this venue's, which is " + current
+                    + ", so this is not the venue that you knew; resend nothing here";
+        }
         return "history " + theirs + " is over: " + BEGUN_BY + " has begun history " + current
                 + "; resend nothing, reconcile, and start afresh";
     }

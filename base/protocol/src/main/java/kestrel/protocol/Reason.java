@@ -61,6 +61,14 @@ public enum Reason {
     PROTECTION_TRIPPED(false),
     /** A side of a quote has more than {@link Ladder#MAX_LEVELS}. Clients meet it only as that quote's outcome. */
     TOO_MANY_LEVELS(false),
+    /** The venue pays nothing until an operator names its witness. */
+    NO_WITNESS(true),
+    /** The witness does not answer, so no withdrawal can be confirmed. */
+    WITNESS_AWAY(true),
+    /** Another venue has taken the payouts over, or the request names a later epoch than this venue has. */
+    SUPERSEDED(true),
+    /** An earlier history paid under this reference, and an operator has yet to book that here. */
+    AWAITS_REBOOKING(true),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

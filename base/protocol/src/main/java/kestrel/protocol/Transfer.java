@@ -1,5 +1,7 @@
 package kestrel.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** Money entering or leaving the venue. Mutable so that hot paths can reuse one. */
 public final class Transfer {
     public long account;
@@ -11,6 +13,15 @@ public final class Transfer {
 
     /** The id of the key that sent it. Empty if it was made before the rules of release 0.7.0. */
     public String keyId = "";
+
+    /** Null if it was made before the rules of release 0.7.0. */
+    public @Nullable TransferId id;
+
+    /** Whether it is a withdrawal that nobody may pay until the witness has it. */
+    public boolean awaitsWitness;
+
+    /** Whether it is a withdrawal that an earlier history made, and that a restore had undone. */
+    public boolean rebooked;
 
     public Transfer set(long account, int asset, long units) {
         this.account = account;

@@ -3,6 +3,7 @@ package kestrel.protocol;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param frozen accounts, in rising order
  * @param rulebook the active one. Each partition begins it in its next batch
- * @param owesFence whether it was restored, and the old cluster has yet to be ended. It neither opens nor pays until then
+ * @param owesFence whether another history may be the one that pays. The venue neither opens nor pays until it has claimed its witness
  */
 public record Venue(
         long version,
@@ -20,7 +21,8 @@ public record Venue(
         List<Long> frozen,
         Rulebook rulebook,
         Sites sites,
-        boolean owesFence) {
+        boolean owesFence,
+        PayoutWitness witness) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
@@ -29,7 +31,8 @@ public record Venue(
         /** Absent for {@link Rulebook#BASE}, and so from the venues of earlier releases. */
         RULEBOOK,
         SITES,
-        OWES_FENCE;
+        OWES_FENCE,
+        WITNESS;
 
         @Override
         public int tag() {
@@ -39,15 +42,15 @@ public record Venue(
 
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false);
+        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false, PayoutWitness.NONE);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, witness);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, witness);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -63,27 +66,31 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, witness);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, witness);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, witness);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence);
+        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, witness);
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, witness);
     }
 
     public Venue owingFence(boolean next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, witness);
+    }
+
+    public Venue withWitness(PayoutWitness next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next);
     }
 
     public @Nullable Key key(String id) {
@@ -96,6 +103,9 @@ public record Venue(
                 .with(Extra.OWES_FENCE, owesFence ? 1 : 0);
         if (!sites.equals(Sites.FIRST)) {
             extra = extra.with(Extra.SITES, sites.write(new Encoder()).toArray());
+        }
+        if (!witness.equals(PayoutWitness.NONE)) {
+            extra = extra.with(Extra.WITNESS, witness.write(new Encoder()).toArray());
         }
         if (!extra.isEmpty() || version == HAS_FIELDS) {
             extra.write(out.varint(HAS_FIELDS));
@@ -119,6 +129,7 @@ public record Venue(
         Rulebook rulebook = named == 0 ? Rulebook.BASE : Rulebook.named(named);
         var _ = extra.known(in, "the venue", Extra.values().length);
         byte[] sites = extra.bytes(Extra.SITES);
+        byte[] witness = extra.bytes(Extra.WITNESS);
         return new Venue(
                 version,
                 Listing.read(in),
@@ -127,6 +138,7 @@ public record Venue(
                 in.list(Decoder::varint),
                 rulebook,
                 sites.length == 0 ? Sites.FIRST : Sites.read(Decoder.of(sites)),
-                extra.number(Extra.OWES_FENCE) != 0);
+                extra.number(Extra.OWES_FENCE) != 0,
+                witness.length == 0 ? PayoutWitness.NONE : PayoutWitness.read(Decoder.of(witness)));
     }
 }

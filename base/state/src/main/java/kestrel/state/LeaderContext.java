@@ -5,6 +5,7 @@ import java.util.Optional;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.payout.WitnessErrand;
 import org.jspecify.annotations.Nullable;
 
 /** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
@@ -76,13 +77,16 @@ public interface LeaderContext {
         return true;
     }
 
-    /**
-     * For a venue that {@link kestrel.protocol.Venue#owesFence}: has the old cluster ended for good, which a later version of the
-     * venue will say. Returns why an attempt has just failed, if one has. The call after that begins another.
-     */
-    default Optional<String> endOldCluster() {
-        return Optional.empty();
+    /** False for a test cluster, which pays and opens with no witness. */
+    default boolean needsWitness() {
+        return false;
     }
+
+    /**
+     * Has an errand run, and its report given to {@link Leadership#onWitness}. Ask for one at a time. An errand that appends first
+     * waits until the open batch has committed, and any attached standby has it.
+     */
+    default void askWitness(WitnessErrand errand) {}
 
     /** What this member may hold on its disk. */
     default long diskBudgetBytes() {

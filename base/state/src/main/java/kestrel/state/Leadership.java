@@ -3,6 +3,7 @@ package kestrel.state;
 import java.util.BitSet;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.WitnessErrand;
 
 /**
  * A funds leader's decisions. What it holds outside the machine's state, such as waiting requests, ends with it. An
@@ -34,6 +35,14 @@ public interface Leadership {
 
     /** {@link LeaderContext#laneStamp} may know more than it did. */
     default void onOrdered() {}
+
+    /** See {@link LeaderContext#askWitness}. */
+    default void onWitness(WitnessErrand.Report report) {}
+
+    /** The {@link kestrel.protocol.TransferId#count} up to which the witness has every withdrawal that waits for it. */
+    default long recordedCount() {
+        return 0;
+    }
 
     /** Moves to a later version of the configuration. Partition 0 tells the lanes about new and changed pairs. */
     void configure(Venue venue);

@@ -158,6 +158,11 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** Each transfer has an id, and a venue that is no test confirms only the withdrawals that its witness has. */
+    public boolean recordPayouts() {
+        return reach(Rulebook.V0_7);
+    }
+
     private boolean reach(Rulebook rulebook) {
         return begun.get(0) >= rulebook.ordinal();
     }

@@ -8,13 +8,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import kestrel.cli.options.PeriodOptions;
 import kestrel.cli.options.SiteOptions;
 import kestrel.cli.output.CsvOutput;
 import kestrel.cli.output.LossRows;
 import kestrel.cluster.ArchivePlace;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.HistoryFolders;
@@ -25,6 +25,7 @@ import kestrel.operations.Losses;
 import kestrel.operations.Restore;
 import kestrel.operations.Salvage;
 import kestrel.platform.Disk;
+import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,7 +127,7 @@ public final class BackupCommands {
 
         /**
          * Lets a restore be rehearsed, opening included, beside the real venue. Off, since after a real restore the old cluster
-         * must not pay out the same money. See journal/fencing-an-old-history.md.
+         * must not pay out the same money. See journal/payout-log.md.
          */
         @Option(
                 names = "--drill",
@@ -165,20 +166,12 @@ public final class BackupCommands {
                                     later
                                             + " is the archive of a venue that was restored since, and is not replayed; if that venue is the one to bring back, name it with --archive"));
             if (dir != null) {
-                Optional<String> doubt = restore.into(dir, hosts, basePort, keptKeys, drill, archives);
-                if (!drill) {
-                    Progress.say(
-                            doubt.map(
-                                            why -> "this venue cannot end the old cluster: " + why
-                                                    + ". Restore again with an --archive for each funds host's, where that cluster has it. If they are lost, this venue opens only once you have stopped that for good, and said so with kestrel venue end-old-cluster --without-notice")
-                                    .orElse(
-                                            "opening this venue or a pair, or withdrawing, ends the old cluster for good; to rehearse beside it, restore with --drill"));
-                }
+                PayoutWitness witness = restore.into(dir, hosts, basePort, keptKeys, drill, archives);
+                Progress.say(advice(witness, ClusterFolder.open(dir).file().test()));
                 Progress.say(
                         "the backup cannot know of later revocations, so every key that --keep-keys does not name is revoked; the folder's credentials have new ones");
                 Progress.say("the venue is halted, its orders are cancelled, and it is in history " + restore.history()
-                        + (drill ? "; " : "; stop the old cluster for good, ")
-                        + "run kestrel up, reconcile, and then run kestrel venue open");
+                        + "; run kestrel up, reconcile, and then run kestrel venue open");
             }
             if (!restore.uncertifiedHosts().isEmpty()) {
                 Progress.say("the backup has no certificate for " + String.join(", ", restore.uncertifiedHosts())
@@ -186,6 +179,19 @@ public final class BackupCommands {
                         + " authority-key.pem in the new folder's credentials/ and run kestrel certify");
             }
             System.out.println((dir == null ? source : dir) + " holds everything acknowledged up to " + restore.time());
+        }
+
+        private static String advice(PayoutWitness witness, boolean test) {
+            if (witness.drill()) {
+                return "this venue is a drill: it has no witness and no epoch, and nobody may pay its withdrawals";
+            }
+            if (witness.exists()) {
+                return "the witness is " + witness.place()
+                        + ". kestrel venue rebook claims it, which halts the old venue, and books the withdrawals that were undone; to rehearse, restore with --drill";
+            }
+            return test
+                    ? "this test cluster has no witness, so nothing stops the old one"
+                    : "the backup knows of no witness, so the venue opens only once kestrel venue witness W has named the old venue's. If that had none, stop it for good and add --force";
         }
 
         private Map<String, Disk> findArchives(Path from) {

@@ -1,5 +1,6 @@
 package kestrel.cli.host;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,11 +63,21 @@ public final class InitCommand implements Runnable {
     @Nullable
     Boolean tls;
 
+    @Option(
+            names = "--witness",
+            paramLabel = "W",
+            description =
+                    "Where each withdrawal is recorded before it is confirmed: a folder that all funds hosts mount, or a file that names a bucket. Default, on this machine alone: D-witness.")
+    @Nullable
+    Path witness;
+
     @Override
     public void run() {
         ClusterPlan plan = options.plan();
         plan.test = test;
         plan.tls = tls;
+        plan.witness = witness;
+        plan.makesWitness = !test;
         hostOf.forEach((name, host) -> plan.hostOf.put(name, withoutZone(host, plan)));
         if (!hosts.isEmpty()) {
             plan.hosts = hosts.stream().map(host -> withoutZone(host, plan)).toList();
@@ -85,6 +96,9 @@ public final class InitCommand implements Runnable {
         }
         if (folder.hosts().size() > 1) {
             folder.weakSpots().forEach(spot -> Progress.say("warning: " + spot));
+            if (!test && witness == null) {
+                Progress.say("withdrawals will be refused until you name a witness, with kestrel venue witness W");
+            }
         }
     }
 

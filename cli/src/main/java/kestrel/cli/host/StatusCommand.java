@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.DrillMark;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.SitesView;
 import kestrel.pipeline.health.ProcessStatus;
@@ -58,6 +59,9 @@ public final class StatusCommand implements Runnable {
                                     + lines(states, ProcessState::holes)
                                     + sickness(states)
                                     + releases(states)
+                                    + (DrillMark.isSet(cluster.folder())
+                                            ? "\n\nthis venue is a drill, and nobody may pay its withdrawals"
+                                            : "")
                                     + auctions(auctions)
                                     + sites.map(view -> "\n\n" + String.join("\n", view.sentences()))
                                             .orElse("")
@@ -204,6 +208,7 @@ public final class StatusCommand implements Runnable {
         ArrayNode collecting = root.putArray("auctions");
         auctions.forEach((pair, endsAt) ->
                 collecting.addObject().put("pair", pair).put("paused_until_us", endsAt == 0 ? null : endsAt));
+        root.put("drill", DrillMark.isSet(folder));
         root.set("standby", sites.map(StandbyCommand::json).orElse(null));
         return root.toString();
     }

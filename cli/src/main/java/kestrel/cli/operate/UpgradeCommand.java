@@ -1,15 +1,24 @@
 package kestrel.cli.operate;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import kestrel.client.BlockingClient;
+import kestrel.client.ClientException;
 import kestrel.cluster.Cluster;
+import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.DrillMark;
 import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.protocol.Rulebook;
+import kestrel.protocol.Venue;
 import kestrel.protocol.operate.FinalizeUpgrade;
+import kestrel.protocol.operate.SetWitness;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "upgrade",
@@ -26,6 +35,14 @@ public final class UpgradeCommand {
             description =
                     "Activates this release's rules and formats, once every process runs it. There is no way back.")
     static final class Finalize extends OperatorCommand {
+        @Option(
+                names = "--witness",
+                paramLabel = "W",
+                description =
+                        "Where withdrawals are to be recorded: a folder that all funds hosts mount, or a file that names a bucket. Default: the standby's witness.")
+        @Nullable
+        Path witness;
+
         @Override
         void run(BlockingClient client) {
             if (client.venue().rulebook() == Rulebook.LATEST) {
@@ -43,9 +60,40 @@ public final class UpgradeCommand {
                             "every process of the standby site must run this release first, and answer");
                 }
             }
+            Optional<String> place = witnessFor(client.venue());
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
             // No process need run in the operator's folder, from which hosts' folders and backups are made.
             dir.open().shutOutReleasesBefore(Rulebook.LATEST, System.err::println);
+            place.ifPresent(name -> nameWitness(client, name));
+        }
+
+        /** Empty if the venue has a witness already, or needs none. */
+        private Optional<String> witnessFor(Venue venue) {
+            ClusterFolder folder = dir.open();
+            if (witness != null) {
+                return Optional.of(WitnessCommand.prepare(folder, witness));
+            }
+            if (venue.witness().exists() || folder.file().test() || DrillMark.isSet(folder)) {
+                return Optional.empty();
+            }
+            if (!venue.sites().hasStandby()) {
+                throw new CommandException(
+                        "this release confirms a withdrawal only once a witness has it; name one with --witness W");
+            }
+            return Optional.of(venue.sites().witness());
+        }
+
+        private static void nameWitness(BlockingClient client, String place) {
+            try {
+                SetWitness action = new SetWitness(place, 0);
+                System.out.println(
+                        "done: " + action.describe(client.operate(action).listing()));
+            } catch (ClientException e) {
+                throw new CommandException(
+                        "the upgrade is final, but withdrawals are refused until kestrel venue witness W succeeds: "
+                                + e.getMessage(),
+                        e);
+            }
         }
     }
 

@@ -2,25 +2,24 @@ package kestrel.cli.operate;
 
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
-import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.Predecessors;
-import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
-import kestrel.protocol.operate.EndOldCluster;
 import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.payout.PayoutWitness;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "venue",
-        description = "Halts and opens the whole venue.",
+        description = "Halts and opens the whole venue, and tends its payout log.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             VenueCommand.Halt.class,
             VenueCommand.Open.class,
             VenueCommand.Show.class,
-            VenueCommand.EndOld.class
+            WitnessCommand.class,
+            PayoutCommands.Unbooked.class,
+            PayoutCommands.Rebook.class
         })
 public final class VenueCommand {
     private VenueCommand() {}
@@ -35,50 +34,28 @@ public final class VenueCommand {
 
     @Command(name = "open", description = "Allows withdrawals, and puts each pair back in the state that it had.")
     static final class Open extends OperatorCommand {
+        @Mixin
+        SupersedeOption supersede = new SupersedeOption();
+
         @Override
         void run(BlockingClient client) {
+            supersede.claim(client);
             operate(client, new SetHalted(false));
         }
     }
 
-    @Command(
-            name = "end-old-cluster",
-            description =
-                    "After a restore, if funds cannot reach the old archive: ends the old cluster from this host.")
-    static final class EndOld extends OperatorCommand {
-        /** Off, since an old cluster that comes back could pay out the same money. See journal/fencing-an-old-history.md. */
-        @Option(
-                names = "--without-notice",
-                description = "Needs no notice to reach it: you vouch that it is stopped for good.")
-        boolean withoutNotice;
-
-        @Override
-        void run(BlockingClient client) {
-            EndOldCluster end = new EndOldCluster(!withoutNotice);
-            Venue venue = client.venue();
-            ClusterFolder folder = dir.open();
-            Key key = venue.key(keyFile.or(folder::operator).id());
-            // The notice is for good, so none is posted for an action that funds would not take.
-            if (venue.owesFence() && key != null && end.isAllowed(key)) {
-                if (withoutNotice) {
-                    new Predecessors(folder).sign();
-                } else {
-                    new Predecessors(folder).end();
-                }
-            }
-            operate(client, end);
-        }
-    }
-
-    @Command(name = "show", description = "Prints the venue's state and the number of its history, as CSV.")
+    @Command(name = "show", description = "Prints the venue's state, history, epoch and witness, as CSV.")
     static final class Show extends OperatorCommand {
         @Override
         void run(BlockingClient client) {
-            Listing listing = client.venue().listing();
-            try (CsvOutput out = CsvOutput.toStandardOutput("state,history")) {
+            Venue venue = client.venue();
+            Listing listing = venue.listing();
+            PayoutWitness witness = venue.witness();
+            try (CsvOutput out = CsvOutput.toStandardOutput("state,history,epoch,witness")) {
                 out.text(listing.isHalted() ? "halted" : "open")
                         .number(listing.history())
-                        .endRow();
+                        .text(witness.drill() ? "drill" : witness.epoch() == 0 ? "" : String.valueOf(witness.epoch()));
+                (witness.exists() ? out.quoted(witness.place()) : out.empty()).endRow();
             }
         }
     }

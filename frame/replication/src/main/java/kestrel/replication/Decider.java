@@ -11,8 +11,8 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.replication.watch.HeapCensus;
-import kestrel.replication.watch.OldCluster;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -28,7 +28,7 @@ final class Decider implements LeaderContext {
 
     private final ReplicatedMachine machine;
     private final HeapCensus heapCensus;
-    private final OldCluster oldCluster;
+    private final boolean needsWitness;
     private final Consumer<Reason> denials;
     private final long diskBudgetBytes;
 
@@ -41,6 +41,7 @@ final class Decider implements LeaderContext {
     private Round round;
     private final int partition;
     private long receiptStamp;
+    private @Nullable WitnessErrand witnessErrand;
     private boolean sealRequested;
     private boolean watermarkRequested = true;
 
@@ -49,14 +50,14 @@ final class Decider implements LeaderContext {
             int partition,
             AppliedState state,
             HeapCensus heapCensus,
-            OldCluster oldCluster,
+            boolean needsWitness,
             Consumer<Reason> denials,
             long diskBudgetBytes,
             Round first) {
         this.partition = partition;
         machine = state.machine;
         this.heapCensus = heapCensus;
-        this.oldCluster = oldCluster;
+        this.needsWitness = needsWitness;
         this.denials = denials;
         this.diskBudgetBytes = diskBudgetBytes;
 
@@ -78,6 +79,9 @@ final class Decider implements LeaderContext {
         if (round.works && batch.body.isEmpty() && batch.sliceBytes() == 0) {
             leadership.onEmptyBatch();
         }
+        if (round.witnessReport != null) {
+            leadership.onWitness(round.witnessReport);
+        }
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
@@ -91,6 +95,11 @@ final class Decider implements LeaderContext {
         if (round.stamp != Round.NO_SEAL) {
             seal();
         }
+        // An append goes with the batch that it rests on.
+        boolean errandLeaves =
+                witnessErrand != null && (witnessErrand.append() == null || round.stamp != Round.NO_SEAL);
+        round.witnessErrand = errandLeaves ? witnessErrand : null;
+        witnessErrand = errandLeaves ? null : witnessErrand;
         round.venue = machine.venue();
         int awaitedBytes = batch.sliceBytes() + replies.size();
         round.openIsAwaited = awaitedBytes > 0 || sealRequested || watermarkRequested;
@@ -209,8 +218,14 @@ final class Decider implements LeaderContext {
     }
 
     @Override
-    public Optional<String> endOldCluster() {
-        return oldCluster.end();
+    public boolean needsWitness() {
+        return needsWitness;
+    }
+
+    @Override
+    public void askWitness(WitnessErrand errand) {
+        witnessErrand = errand;
+        sealRequested |= errand.append() != null;
     }
 
     @Override
@@ -253,6 +268,7 @@ final class Decider implements LeaderContext {
 
     private void seal() {
         leadership.seal(round.stamp);
+        round.recordedCount = leadership.recordedCount();
         round.needsWatermark = watermarkRequested || batch.sliceBytes() > 0;
         batch.moveTo(round.batch.clear());
         round.replies.clear().raw(replies);

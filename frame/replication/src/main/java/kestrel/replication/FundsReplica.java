@@ -12,6 +12,8 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
@@ -22,6 +24,7 @@ import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Split;
 import kestrel.protocol.Stamp;
@@ -29,6 +32,7 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.payout.WitnessCourier;
 import kestrel.replication.site.PromotionNotice;
 import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteRequest;
@@ -36,7 +40,6 @@ import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.StandbyMember;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.OldCluster;
 import kestrel.replication.watch.PinKeeper;
 import kestrel.replication.watch.StopLeases;
 import kestrel.state.Memory;
@@ -50,7 +53,7 @@ public final class FundsReplica extends Replica {
     private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
     private final PinKeeper pins;
-    private final OldCluster oldCluster;
+    private final WitnessCourier courier;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final SitePlanner sitePlanner;
@@ -75,7 +78,6 @@ public final class FundsReplica extends Replica {
             Condition condition,
             Fence fence,
             SiteSpec site,
-            OldCluster oldCluster,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
@@ -90,10 +92,10 @@ public final class FundsReplica extends Replica {
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
-        this.oldCluster = oldCluster;
-        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
+        courier = new WitnessCourier(host.mesh(), site);
+        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
-        sitePlanner = new SitePlanner(group, lease, pairNotes);
+        sitePlanner = new SitePlanner(group, lease);
         standby = site.standby() == null || partition > 0
                 ? null
                 : new StandbyMember(group, site, store, census, new StandbyFrame(this));
@@ -121,6 +123,15 @@ public final class FundsReplica extends Replica {
     @Override
     public boolean leads() {
         return sequencer != null;
+    }
+
+    public void reportPayouts(Vitals out) {
+        Venue led = sequencer == null ? null : sequencer.venue();
+        if (led != null
+                && led.rulebook().includes(Rulebook.V0_7)
+                && (led.witness().exists() || site.needsWitness())) {
+            out.add(Vital.PAYOUT_LOG_REACHED, led.witness().exists() && !courier.isWitnessAway());
+        }
     }
 
     /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
@@ -172,7 +183,7 @@ public final class FundsReplica extends Replica {
 
     @Override
     void tick(long nowNanos) {
-        oldCluster.step(nowNanos);
+
         lease.setHeaps(census.heaps());
         if (promotionNotice != null && standby == null) {
             promotionNotice.step(nowNanos);
@@ -529,7 +540,7 @@ public final class FundsReplica extends Replica {
                 Objects.requireNonNull(log),
                 Objects.requireNonNull(state),
                 census,
-                oldCluster,
+                courier,
                 laneReaders,
                 orderWatch,
                 leaders,

@@ -34,7 +34,6 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
-import kestrel.replication.site.PairNotes;
 import kestrel.replication.site.SiteLease;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
@@ -57,8 +56,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
     private static final String MOVED =
             "the venue has moved to another site, so this one confirms nothing more. To make it the new"
-                    + " standby, run kestrel standby init there, with this folder as --out. If it was a restored venue that ended it,"
-                    + " in a rehearsal, see the runbooks";
+                    + " standby, run kestrel standby init there, with this folder as --out. ";
 
     final Group group;
     final Leaders leaders;
@@ -68,7 +66,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
-    final PairNotes pairNotes;
+
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
     final Announcer announcer;
@@ -117,7 +115,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
-        pairNotes = new PairNotes(host, fence.archiveDisk());
+
         replacement = new MemberReplacement(group, leaders, census);
         triage = new Triage(group, leaders, consensus, condition);
         player = new LogPlayer(store, group.partner, () -> state);
@@ -285,7 +283,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             replacement.step(
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
             followStopLease();
-            pairNotes.step(leaders.venue(), nowNanos);
+
             if (hasMoved()) {
                 announcer.tellOfMove();
             }

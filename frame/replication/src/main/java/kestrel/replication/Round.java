@@ -6,6 +6,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.state.Heaps;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,8 @@ final class Round {
     Reason pressure;
 
     boolean matchingStalled;
+
+    WitnessErrand.@Nullable Report witnessReport;
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
@@ -68,6 +71,10 @@ final class Round {
 
     // What came of it.
     boolean leftWork;
+
+    @Nullable
+    WitnessErrand witnessErrand;
+
     boolean awaitsFeedback;
 
     @Nullable
@@ -85,6 +92,7 @@ final class Round {
     final Encoder batch = new Encoder(4096);
     final Encoder replies = new Encoder();
     boolean needsWatermark;
+    long recordedCount;
 
     void message(int origin, Decoder message) {
         copy(message, inputs.code(Input.MESSAGE).varint(origin));

@@ -21,8 +21,8 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.payout.WitnessCourier;
 import kestrel.replication.watch.Census;
-import kestrel.replication.watch.OldCluster;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +57,7 @@ final class Sequencer {
     private final AppliedState state;
     private final Partner partner;
     private final Census census;
+    private final WitnessCourier courier;
     private final Leaders leaders;
     private final VenueClock clock;
     private final Replies replies = new Replies();
@@ -118,7 +119,7 @@ final class Sequencer {
             ReplicatedLog log,
             AppliedState state,
             Census census,
-            OldCluster oldCluster,
+            WitnessCourier courier,
             LaneReaders laneReaders,
             OrderWatch orderWatch,
             Leaders leaders,
@@ -128,6 +129,7 @@ final class Sequencer {
         this.log = log;
         this.state = state;
         this.census = census;
+        this.courier = courier;
         this.leaders = leaders;
         this.clock = clock;
         partner = group.partner;
@@ -148,7 +150,7 @@ final class Sequencer {
                 group.partition,
                 state,
                 census.heapCensus(),
-                oldCluster,
+                courier.needsWitness(),
                 group.host::countDenial,
                 group.host.tuning().get(Setting.DISK_BUDGET_BYTES),
                 describe(new Round()));
@@ -234,7 +236,9 @@ final class Sequencer {
         if (nowNanos >= sealAt() && running.isEmpty()) {
             sendOff(false, nowNanos);
         }
-        replies.release(log.commit(), decidedVenue.sites().isBound() ? copiedByStandby : log.commit());
+        long copied = decidedVenue.sites().isBound() ? copiedByStandby : log.commit();
+        replies.release(log.commit(), copied);
+        courier.step(log.commit(), copied, nowNanos);
         if (handover == null) {
             sendDemand();
         } else {
@@ -286,10 +290,11 @@ final class Sequencer {
     void close() {
         sealNow();
         feedback.close();
+        courier.onLeadLost();
     }
 
     private void feedMachine(long nowNanos) {
-        if (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp) {
+        if (courier.hasReport() || (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp)) {
             workAt = Math.min(workAt, nowNanos);
         }
         if (isMachineFed() || nowNanos < nextRoundAt()) {
@@ -435,6 +440,7 @@ final class Sequencer {
         filling = unused.isEmpty() ? new Round() : unused.pop();
         Task kind = round.inputs.size() >= LARGE_ROUND_BYTES ? Task.LARGE : works ? Task.SMALL : Task.TRIVIAL;
         round.works = works;
+        round.witnessReport = works ? courier.takeReport() : null;
         receiptStamp = works ? orderWatch.receipt().stamp() : receiptStamp;
         round.nowNanos = nowNanos;
         round.stamp = Round.NO_SEAL;
@@ -488,6 +494,9 @@ final class Sequencer {
             if (round.stamp != Round.NO_SEAL) {
                 append(round);
             }
+            if (round.witnessErrand != null) {
+                courier.send(round.witnessErrand, round.witnessErrand.append() == null ? 0 : log.log.end());
+            }
             // Otherwise a seal is on its way for what this round left open.
             if (lastStamp == log.lastStamp()) {
                 awaited |= round.openIsAwaited;
@@ -514,6 +523,7 @@ final class Sequencer {
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));
         state.reach(log.log.end(), log.log.endChain(), sealed.stamp, epoch, sealed.venue);
         replies.hold(sealed.replies, log.log.end());
+        courier.onSealed(log.log.end(), sealed.recordedCount);
     }
 
     /** Seals a change of venue at once, because it is announced when its batch has committed. */

@@ -8,7 +8,6 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.watch.BackupNotes;
 import kestrel.replication.watch.Census;
 import kestrel.replication.watch.Isolation;
-import kestrel.replication.watch.OldCluster;
 import kestrel.replication.watch.StopLeases;
 import kestrel.replication.watch.TwinReplacement;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +19,9 @@ record VenuePlanner(
         Relocations relocations,
         StopLeases stopLeases,
         SplitSteps splitSteps,
-        OldCluster oldCluster,
         BackupNotes backups) {
-    VenuePlanner(
-            Group group,
-            Census census,
-            Relocations relocations,
-            StopLeases stopLeases,
-            SplitSteps splitSteps,
-            OldCluster oldCluster) {
-        this(group, census, relocations, stopLeases, splitSteps, oldCluster, new BackupNotes(group));
+    VenuePlanner(Group group, Census census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
+        this(group, census, relocations, stopLeases, splitSteps, new BackupNotes(group));
     }
 
     /** Null if the venue is as it should be. */
@@ -40,12 +32,6 @@ record VenuePlanner(
             group.note("logs the new address of a process that was replaced");
             return next;
         }
-        next = oldCluster.plan(current, nowNanos);
-        if (next != null) {
-            group.note("logs that the old cluster has been ended, so that the venue may open and pay");
-            return next;
-        }
-
         next = stopLeases.plan(current);
         next = next != null ? next : backups.plan(current);
         if (next != null) {

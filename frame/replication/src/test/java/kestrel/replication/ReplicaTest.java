@@ -21,8 +21,6 @@ import kestrel.protocol.Venue;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.OldArchives;
-import kestrel.replication.watch.OldCluster;
 import kestrel.simworld.SimDisk;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.LeaderContext;
@@ -112,17 +110,10 @@ class ReplicaTest {
             leaders.onVenue(
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
-            Fence fence = new Fence(host, disk, History.UNKNOWN, ArchiveMark.NONE, OldArchives.UNKNOWN);
+            Fence fence = new Fence(host, disk, History.UNKNOWN, ArchiveMark.NONE);
             Replica replica = new FundsReplica(
-                    host,
-                    leaders,
-                    new Condition(mesh, leaders),
-                    fence,
-                    SiteSpec.SOLE,
-                    new OldCluster(mesh, leaders, 0, OldArchives.UNKNOWN),
-                    0,
-                    _ -> new Counter(),
-                    archive);
+                    host, leaders, new Condition(mesh, leaders), fence, SiteSpec.SOLE, 0, _ -> new Counter(), archive);
+
             started.add(replica);
             return nowNanos -> Math.min(replica.replicate(nowNanos), replica.work(nowNanos));
         });

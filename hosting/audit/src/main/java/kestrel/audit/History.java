@@ -52,6 +52,7 @@ public final class History implements AutoCloseable {
     private final Inspector inspector;
 
     private final StandbyWait standby;
+    private final WitnessWait witness;
 
     public History(ClusterSpec spec) {
         this.spec = spec;
@@ -62,6 +63,7 @@ public final class History implements AutoCloseable {
         });
         inspector = made.join();
         standby = new StandbyWait(loop, inspector);
+        witness = new WitnessWait(loop, inspector);
     }
 
     /** Asks funds how far it has come. */
@@ -81,13 +83,18 @@ public final class History implements AutoCloseable {
         Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now().wiring;
         int ledger = wiring.venue().placement().settlementIndex();
-        return standby.forAllOf(
+        return confirmed(
                 page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());
     }
 
     @Override
     public void close() {
         loop.close();
+    }
+
+    /** Returns the page once nothing can undo its transfers unnoticed. */
+    private Page confirmed(Page page, Venue venue) {
+        return witness.forAllOf(standby.forAllOf(page, venue));
     }
 
     /** It waits for as long as the log keeps moving. */
@@ -158,7 +165,7 @@ public final class History implements AutoCloseable {
 
         /** The same for a reader that shows transfers. It fails at one that a promotion could still lose. */
         public void readPostings(Search search, Consumer<Page> pages) {
-            readLedger(search, page -> pages.accept(standby.forAllOf(page, wiring.venue())));
+            readLedger(search, page -> pages.accept(confirmed(page, wiring.venue())));
         }
 
         public void readShard(int shard, Search search, Consumer<Page> pages) {
@@ -211,7 +218,7 @@ public final class History implements AutoCloseable {
         public Page ledgerPage(Search search) {
             int ledger = wiring.venue().placement().settlementIndex();
             Page page = page(wiring.service(ledger), wiring.twins(ledger), search);
-            return search.topic() == Search.Topic.FEED ? standby.forAllOf(page, wiring.venue()) : page;
+            return search.topic() == Search.Topic.FEED ? confirmed(page, wiring.venue()) : page;
         }
 
         private void read(int index, Search search, Consumer<Page> pages) {

@@ -55,11 +55,13 @@ public final class Ledger implements AutoCloseable {
     /** As {@link #forEachTrade}, for every record. It fails at a transfer that a promotion could still lose. */
     public void forEachRecord(LedgerVisitor visitor) {
         StandbyWait standby = cluster.newStandbyWait();
+        WitnessWait witness = cluster.newWitnessWait();
         boolean waits = StandbyWait.appliesTo(cut.survey().wiring().venue());
         read((stamp, kind, record) -> {
             if (waits) {
                 standby.before(stamp, kind, record);
             }
+            witness.before(stamp, kind, record);
             visitor.record(stamp, kind, record);
         });
     }

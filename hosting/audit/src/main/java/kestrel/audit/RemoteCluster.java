@@ -109,6 +109,10 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
         throw new CommandException("a funds partition has no leader, or does not commit; see kestrel status");
     }
 
+    WitnessWait newWitnessWait() {
+        return new WitnessWait(loop, inspector);
+    }
+
     StandbyWait newStandbyWait() {
         return new StandbyWait(loop, inspector);
     }

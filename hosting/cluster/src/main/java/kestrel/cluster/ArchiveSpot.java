@@ -33,8 +33,7 @@ record ArchiveSpot(
         String path,
         String realPath) {
     /** Machines that were made from one image may share the first. */
-    private static final String THIS_MACHINE =
-            Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));
+    static final String THIS_MACHINE = Key.hash(textOf("/etc/machine-id") + textOf("/proc/sys/kernel/hostname"));
 
     static ArchiveSpot of(BucketSpec bucket) {
         return new ArchiveSpot("", bucket.toString(), bucket.region(), "", 0, 0, "", "");

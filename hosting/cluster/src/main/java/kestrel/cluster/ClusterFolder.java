@@ -214,16 +214,7 @@ public final class ClusterFolder {
         ClusterSpec spec = spec(member(name));
         SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
         return new Node(
-                spec,
-                file.history(),
-                site,
-                name,
-                platform,
-                data,
-                archive,
-                mark,
-                new Predecessors(this),
-                new Quirks(plantedDefect(name)));
+                spec, file.history(), site, name, platform, data, archive, mark, new Quirks(plantedDefect(name)));
     }
 
     /** Outside a test cluster, the file is not even read. */

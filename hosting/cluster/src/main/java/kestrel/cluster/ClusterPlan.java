@@ -46,6 +46,12 @@ public final class ClusterPlan {
     private static final Path OUTGOING_PORTS = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int PORT_SEARCHES = 100;
 
+    /** The folder, or the bucket's file, of the venue's witness. */
+    public @Nullable Path witness;
+
+    /** Whether a cluster that is given no witness, and runs on this machine alone, gets a {@link LocalWitness}. */
+    public boolean makesWitness;
+
     public int matching;
     public int gateways = 2;
     public int spares = 1;

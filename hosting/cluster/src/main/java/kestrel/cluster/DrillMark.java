@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.protocol.History;
+import kestrel.protocol.Rulebook;
 import kestrel.runtime.FolderDisk;
 
 /** Says that a restored venue is a rehearsal, in its folder and in its archive, which may lie on the real venue's storage. */
 public final class DrillMark {
     private static final String IN_ARCHIVE = "drill";
+
+    /** A folder that release 0.6.0 made in each restored venue that was no drill. */
+    static final String PREDECESSORS = "predecessors";
 
     private DrillMark() {}
 
@@ -25,10 +29,14 @@ public final class DrillMark {
 
     /** Earlier releases marked no drill, but a restored folder that has no notes of its predecessors has ended none. */
     static boolean mayBeDrill(ClusterFolder folder) {
-        return isSet(folder) || (folder.file().history() != History.UNKNOWN && !new Predecessors(folder).wereNoted());
+        return isSet(folder)
+                || (folder.file().history() != History.UNKNOWN
+                        && Files.notExists(
+                                folder.path().resolve(ClusterFolder.CREDENTIALS).resolve(PREDECESSORS))
+                        && folder.file().version() < FolderVersion.of(Rulebook.V0_7));
     }
 
-    static boolean isSet(ClusterFolder folder) {
+    public static boolean isSet(ClusterFolder folder) {
         return Files.exists(fileIn(folder));
     }
 

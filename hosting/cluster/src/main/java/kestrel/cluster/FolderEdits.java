@@ -36,13 +36,8 @@ public final class FolderEdits {
     private static final String FOLLOWED_SECRET = FollowedFile.LATER_SECRET + ".toml";
 
     /** A restored cluster gets a secret and an archive of its own, so that it can harm nothing that is left of the old one. */
-    private static final Set<String> NOT_INHERITED = Set.of(
-            SECRET,
-            FOLLOWED,
-            FOLLOWED_SECRET,
-            OldWitness.CREDENTIAL + ".toml",
-            "archive.toml",
-            InheritanceFile.NAME + ".toml");
+    private static final Set<String> NOT_INHERITED =
+            Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET, "archive.toml", InheritanceFile.NAME + ".toml");
 
     private FolderEdits() {}
 
@@ -157,7 +152,7 @@ public final class FolderEdits {
         try {
             copySettings(folder.path(), backup, Set.of(SECRET, FOLLOWED, FOLLOWED_SECRET));
             new ArchivePlace(folder).noteIn(backup);
-            new Predecessors(folder).copyTo(backup, true);
+
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {
             throw CommandException.cannot("write to", backup, e);
@@ -168,11 +163,11 @@ public final class FolderEdits {
     public static void saveWithoutKeys(ClusterFolder folder, List<ProcessSpec> members, Path backup) {
         Set<String> secret = new HashSet<>(new FolderDisk(credentials(folder)).list(""));
         secret.remove(Certificates.AUTHORITY);
-        secret.remove(OldWitness.CREDENTIAL + ".toml");
+
         try {
             copySettings(folder.path(), backup, secret);
             ArchivePlace.noteAround(backup);
-            new Predecessors(folder).copyTo(backup, false);
+
             new InheritanceFile(folder).copyWithoutKeysTo(backup);
             saveClusterFile(folder, members, backup);
         } catch (IOException e) {

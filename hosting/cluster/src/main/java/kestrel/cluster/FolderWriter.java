@@ -17,6 +17,11 @@ import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.PayoutCursor;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.PayoutWitness;
+import kestrel.protocol.payout.WitnessErrand;
+import kestrel.replication.payout.PayoutFiles;
 import kestrel.runtime.FolderDisk;
 
 /** Writes the parts of a cluster's folder. The cluster file comes last, so a folder that has it is complete. */
@@ -51,7 +56,7 @@ final class FolderWriter {
             FolderDisk.createFolders(path);
             try (ProcessLock _ = ProcessLock.acquire(path.resolve(CREATION_LOCK), path.toString())) {
                 refuseToOverwrite(path);
-                new FolderWriter(folder).writeNew(listing);
+                new FolderWriter(folder).writeNew(listing, plan);
                 Files.delete(path.resolve(CREATION_LOCK));
             }
         } catch (IOException e) {
@@ -96,8 +101,23 @@ final class FolderWriter {
         }
     }
 
-    private void writeNew(Listing listing) throws IOException {
+    private void writeNew(Listing listing, ClusterPlan plan) throws IOException {
+        // What may be refused comes before anything that would make the folder look used.
+        WitnessPlace named = plan.witness == null ? null : WitnessPlace.of(plan.witness, List.of(path));
+        if (named != null) {
+            named.probe(folder);
+        }
+        boolean isAllHere =
+                folder.hosts().size() == 1 && ThisMachine.hosts(folder.members().getFirst());
+        String place = named != null ? named.name() : plan.makesWitness && isAllHere ? LocalWitness.create(folder) : "";
+
         Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
+        if (named != null) {
+            named.install(folder);
+        } else if (!place.isEmpty()) {
+            LocalWitness.note(folder, place);
+        }
+        PayoutWitness witness = place.isEmpty() ? PayoutWitness.NONE : beginPayoutLog(place);
         writeCredential("cluster");
         writeCredential("operator");
         if (folder.file().tls()) {
@@ -109,8 +129,22 @@ final class FolderWriter {
             writeCredential("trader");
             keys.add(key(folder.trader(), Key.Access.TRADE, 1));
         }
-        writeGenesis(new Venue(1, listing, List.copyOf(keys), Placer.place(folder.members(), listing.lanes())));
+        writeGenesis(new Venue(1, listing, List.copyOf(keys), Placer.place(folder.members(), listing.lanes()))
+                .withWitness(witness));
         publish();
+    }
+
+    private PayoutWitness beginPayoutLog(String place) {
+        WitnessErrand first =
+                new WitnessErrand(new PayoutCursor(place, 0, 0), new PayoutRecord.Claim(History.FIRST, 1));
+        WitnessErrand.Report report = new PayoutFiles(
+                        name -> WitnessPlace.open(folder, name), folder.file().id())
+                .run(first, folder.file().id());
+        if (!report.trouble().isEmpty()) {
+            ClusterFolder.deleteTree(path.resolve(CREDENTIALS));
+            throw new CommandException("the witness cannot be used: " + report.trouble());
+        }
+        return PayoutWitness.of(place, report.records().getFirst(), 1);
     }
 
     private void writeGenesis(Venue venue) {

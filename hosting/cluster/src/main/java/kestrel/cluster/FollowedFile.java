@@ -76,8 +76,9 @@ record FollowedFile(
     /** For a funds member of any site. */
     static SiteSpec siteOf(ClusterFolder folder, ClusterSpec own) {
         Function<String, Disk> witnesses = name -> WitnessPlace.open(folder, name);
+        boolean needsWitness = !folder.file().test() && !DrillMark.isSet(folder);
         if (folder.file().site() == 0) {
-            return new SiteSpec(witnesses, folder.file().history(), null);
+            return new SiteSpec(witnesses, folder.file().history(), null, needsWitness);
         }
         FollowedFile file = read(folder);
         return new SiteSpec(
@@ -94,7 +95,8 @@ record FollowedFile(
                                 own.tls()),
                         file.twins.isEmpty() ? StandbyFolder.twins(folder) : file.twins,
                         file.ledgerGaps,
-                        () -> witnesses.apply(file.witness)));
+                        () -> witnesses.apply(file.witness)),
+                needsWitness);
     }
 
     /** Every value has been checked to need no escaping. */

@@ -26,6 +26,7 @@ public final class HostFolder {
         if (names.isEmpty()) {
             throw new CommandException("no process of the cluster file is on " + host + "; it has " + folder.hosts());
         }
+        LocalWitness.requireMoved(folder);
         List<Path> files = settings(folder, host, names);
         // Both can hold a bucket's key, and a gateway never opens the archive.
         List<String> ofArchive = Stream.of("archive", InheritanceFile.NAME)
@@ -80,15 +81,10 @@ public final class HostFolder {
         if (names.stream()
                 .map(name -> folder.member(name).role())
                 .anyMatch(role -> role == Role.FUNDS || role == Role.SPARE)) {
-            files.add(folder.credentialFile(WitnessPlace.CREDENTIAL));
+            files.addAll(WitnessPlace.keyFiles(folder));
             files.add(folder.credentialFile(FollowedFile.CREDENTIAL));
             files.add(folder.credentialFile(FollowedFile.LATER_SECRET));
-            files.addAll(new Predecessors(folder).notes());
-        } else {
-            // For the backups that it may take.
-            files.addAll(new Predecessors(folder).notesWithoutKeys());
         }
-        files.add(folder.credentialFile(OldWitness.CREDENTIAL));
         files.removeIf(Files::notExists);
         files.add(folder.credentialFile("cluster"));
         return files;

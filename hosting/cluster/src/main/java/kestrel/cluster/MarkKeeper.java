@@ -15,6 +15,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.replication.watch.ArchiveMark;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class MarkKeeper implements ArchiveMark {
     private final ReentrantLock lock = new ReentrantLock();
 
     private volatile @Nullable Finding last;
+    private volatile boolean isTakenBack;
     private @Nullable WatchMark written;
 
     MarkKeeper(ClusterFolder cluster, ProcessSpec member, WatchedArchive archive) {
@@ -53,6 +55,9 @@ final class MarkKeeper implements ArchiveMark {
 
     @Override
     public Finding keep(Whereabouts whereabouts, Sites sites, BooleanSupplier isThere) {
+        if (file.version() >= FolderVersion.of(Rulebook.V0_7)) {
+            return takeBack(isThere);
+        }
         Finding before = last;
         // A call that hangs must not hold up every later look.
         if (before != null && lock.hasQueuedThreads()) {
@@ -68,6 +73,21 @@ final class MarkKeeper implements ArchiveMark {
         } finally {
             lock.unlock();
         }
+    }
+
+    @Override
+    public Finding takeBack(BooleanSupplier isThere) {
+        if (!isTakenBack && lock.tryLock()) {
+            try {
+                if (isThere.getAsBoolean()) {
+                    archive.takeBackAll(file);
+                    isTakenBack = true;
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+        return Finding.NOTHING;
     }
 
     private Finding review(Whereabouts whereabouts, Sites sites) {
@@ -143,7 +163,7 @@ final class MarkKeeper implements ArchiveMark {
                 .computeIfAbsent(
                         mark.spot(),
                         _ -> CompletableFuture.supplyAsync(
-                                () -> takeBack(mark),
+                                () -> takeBackFromOriginal(mark),
                                 Thread.ofPlatform().name("former-archive").daemon()::start))
                 .exceptionally(_ -> stillPromised(mark))
                 .completeOnTimeout(stillPromised(mark), ORIGINAL_PATIENCE_SECONDS, TimeUnit.SECONDS)
@@ -151,7 +171,7 @@ final class MarkKeeper implements ArchiveMark {
     }
 
     /** A restored venue posts its notice before it reads the marks, so one of the two sees what the other did. */
-    private Finding takeBack(WatchMark mark) {
+    private Finding takeBackFromOriginal(WatchMark mark) {
         WatchedArchive original = mark.spot().find().map(WatchedArchive::in).orElse(null);
         if (original == null) {
             return stillPromised(mark);

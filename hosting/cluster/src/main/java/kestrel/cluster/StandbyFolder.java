@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import kestrel.bucket.BucketSpec;
 import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.ClusterSpec;
-import kestrel.pipeline.spec.ConfigurationException;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Secrets;
@@ -99,27 +98,6 @@ public final class StandbyFolder {
         return found;
     }
 
-    /** Whether an archive is shown to be that of a live site's own standby, promoted or not. It takes a folder of that standby in reach. */
-    static boolean isStandbysArchive(WatchedArchive archive, ClusterFolder live) {
-        return ArchiveOwner.isOfAnotherSite(archive.disk, 0)
-                && archive.homes(live.file().id()).anyMatch(home -> isStandbyThatOwns(home, archive, live));
-    }
-
-    private static boolean isStandbyThatOwns(Path home, WatchedArchive archive, ClusterFolder live) {
-        ArchiveOwner owner;
-        try {
-            ClusterFolder found = new ClusterFolder(home, ClusterFile.read(home.resolve(ClusterFolder.CLUSTER_FILE)));
-            if (!tookOverFrom(found, live)) {
-                return false;
-            }
-            owner = new ArchiveOwner(found, archive.disk);
-        } catch (CommandException | ConfigurationException | UncheckedIOException _) {
-            return false;
-        }
-        // An older site may have had the same folder.
-        return owner.isMarked();
-    }
-
     /** {@code fill} writes the data. If it fails, nothing of the standby is left. */
     public ClusterFolder write(
             List<ProcessSpec> liveProcesses, long pairing, WitnessPlace witness, Consumer<ClusterFolder> fill) {
@@ -133,7 +111,7 @@ public final class StandbyFolder {
                 FolderEdits.inherit(live, standby);
                 DrillMark.handOn(live, standby);
                 witness.install(standby);
-                new Predecessors(standby).noteFollowed(live);
+
                 List<ProcessSpec> funds = liveProcesses.stream()
                         .filter(process -> process.role() == Role.FUNDS)
                         .toList();

@@ -2,18 +2,15 @@ package kestrel.cluster;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
-import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Disk;
 import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
@@ -66,44 +63,14 @@ final class WatchedArchive {
         return disk.listAfresh(FOLDER).contains(givenUp(spot()));
     }
 
-    /**
-     * Why notices in all of the archives might not stop a cluster. Most of its members must look in them, since the rest commit nothing.
-     * And every member must have used one, so that two venues which each find this have an archive in common, even if a machine was
-     * exchanged without the others' knowing.
-     */
-    static Optional<String> doubt(List<WatchedArchive> archives, long clusterId, Watcher cluster) {
-        List<WatchMark> all = new ArrayList<>();
-        List<WatchMark> holding = new ArrayList<>();
-        for (WatchedArchive archive : archives) {
-            List<WatchMark> marks = archive.marks(clusterId, cluster).stream()
-                    .filter(mark -> mark.partition() == 0)
-                    .toList();
-            // Every standby of one site has the same number, but only one is promoted.
-            if (marks.stream().anyMatch(mark -> mark.promotedMicros() == cluster.promotedMicros())) {
-                ArchiveSpot here = archive.spot();
-                marks.stream()
-                        .filter(mark -> mark.spot().birth().equals(here.birth()))
-                        .forEach(all::add);
-                marks.stream()
-                        .filter(mark -> mark.holdsIn(here, clusterId, cluster))
-                        .forEach(holding::add);
-            }
+    /** Takes back the marks of all of a cluster's members. */
+    void takeBackAll(ClusterFile cluster) {
+        List<WatchMark> marks = marks(cluster.id(), Watcher.of(cluster));
+        if (disk.canChangeFiles()) {
+            marks.forEach(mark -> remove(cluster, mark));
+        } else if (!marks.isEmpty()) {
+            giveUp(spot());
         }
-        holding.removeIf(mark -> mark.isReplacedIn(all));
-        if (holding.isEmpty()) {
-            return Optional.of(
-                    "no archive of it is known that its funds members watch, as they would not a copy, an image, or storage"
-                            + " that was taken from them; a drill's never counts, nor that of a restored folder with no credentials/predecessors/");
-        }
-        return members(all).size() == ClusterSpec.MEMBERS && members(holding).size() > ClusterSpec.MEMBERS / 2
-                ? Optional.empty()
-                : Optional.of("no archive of it is known for its funds members other than "
-                        + String.join(" and ", members(holding)));
-    }
-
-    /** Whether any of a venue's clusters has used it. Another venue may have taken its path since. */
-    boolean isOf(long clusterId) {
-        return disk.listAfresh(FOLDER).stream().anyMatch(name -> name.startsWith(prefix(clusterId)));
     }
 
     /** Those that have not been taken back. */
@@ -112,13 +79,6 @@ final class WatchedArchive {
         return read(names.contains(LEFT) ? List.of() : names, clusterId, prefix(clusterId, cluster))
                 .filter(mark -> !names.contains(givenUp(mark.spot())))
                 .toList();
-    }
-
-    /** The folders of a venue's members that have marked it, each as its own machine names it. */
-    Stream<Path> homes(long clusterId) {
-        return read(disk.listAfresh(FOLDER), clusterId, prefix(clusterId))
-                .map(mark -> Path.of(mark.home()))
-                .distinct();
     }
 
     private Stream<WatchMark> read(List<String> names, long clusterId, String prefix) {
@@ -143,10 +103,6 @@ final class WatchedArchive {
 
     private Folder folder(long clusterId) {
         return new Folder(disk, FOLDER, clusterId);
-    }
-
-    private static List<String> members(List<WatchMark> marks) {
-        return marks.stream().map(WatchMark::member).distinct().sorted().toList();
     }
 
     private static String name(ClusterFile cluster, WatchMark mark) {

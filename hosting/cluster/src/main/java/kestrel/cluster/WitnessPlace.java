@@ -8,11 +8,12 @@ import java.util.List;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.platform.Disk;
+import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where two sites' witness is. A folder is named by its path. A bucket's keys must stay out of the funds log, so each host reads them
+ * Where a witness is, of a payout log or of two sites. A folder is named by its path. A bucket's keys must stay out of the funds log, so each host reads them
  * from {@code credentials/witness.toml}.
  *
  * @param name what the funds log calls it
@@ -33,7 +34,10 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         }
         if (sites.stream()
                 .anyMatch(site -> path.startsWith(site.toAbsolutePath().normalize()))) {
-            throw new CommandException("the witness must outlast either site, so it cannot be in a site's folder");
+            throw new CommandException("the witness must outlast the cluster, so it cannot be in a site's folder");
+        }
+        if (sites.stream().anyMatch(site -> isInArchiveOf(site, path))) {
+            throw new CommandException("the witness cannot be in the archive, since a copy of that may be restored");
         }
         if (!path.toString().matches("[^\"\\\\\\p{Cntrl}]{1,400}")) {
             throw new CommandException("the witness's path may have up to 400 characters, and no quote or backslash");
@@ -59,7 +63,14 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
         Path file = site.credentialFile(CREDENTIAL);
         try {
             if (bucketFile != null) {
-                DurableFiles.replace(file, Files.readString(bucketFile), DurableFiles.PRIVATE);
+                String keys = Files.readString(bucketFile);
+                // A payout log may still be in the bucket that was named before.
+                if (Files.exists(file) && !nameIn(file).equals(name)) {
+                    Path kept = site.credentialFile(
+                            CREDENTIAL + "-" + Key.hash(nameIn(file)).substring(0, 8));
+                    DurableFiles.replace(kept, Files.readString(file), DurableFiles.PRIVATE);
+                }
+                DurableFiles.replace(file, keys, DurableFiles.PRIVATE);
             }
         } catch (IOException e) {
             throw CommandException.cannot("write", file, e);
@@ -72,18 +83,42 @@ public record WitnessPlace(String name, @Nullable Path bucketFile) {
 
     /** Throws {@code UncheckedIOException} if this host cannot. */
     static Disk open(ClusterFolder site, String name) {
+        if (LocalWitness.isLocal(name)) {
+            return LocalWitness.open(name);
+        }
         if (name.startsWith("/")) {
             return FolderDisk.ofWitness(Path.of(name));
         }
         Path file = site.credentialFile(CREDENTIAL);
         try {
-            BucketSpec bucket = TomlFile.read(file, ArchivePlace::read);
-            if (!bucket.toString().equals(name)) {
-                throw new CommandException(file + " does not name " + name);
-            }
-            return bucket(site, bucket);
+            Path keys = keyFiles(site).stream()
+                    .filter(each -> nameIn(each).equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new CommandException(file + " does not name " + name));
+            return bucket(site, TomlFile.read(keys, ArchivePlace::read));
         } catch (CommandException e) {
             throw new UncheckedIOException(e.getMessage() + "; copy it from the operator's folder", new IOException(e));
+        }
+    }
+
+    /** Those of the latest bucket come first. */
+    static List<Path> keyFiles(ClusterFolder site) {
+        Path credentials = site.path().resolve(ClusterFolder.CREDENTIALS);
+        return FolderDisk.readOnly(credentials).list("").reversed().stream()
+                .filter(name -> name.matches(CREDENTIAL + "(-\\p{XDigit}{8})?\\.toml"))
+                .map(credentials::resolve)
+                .toList();
+    }
+
+    private static String nameIn(Path keys) {
+        return TomlFile.read(keys, ArchivePlace::read).toString();
+    }
+
+    private static boolean isInArchiveOf(Path site, Path path) {
+        try {
+            return path.startsWith(site.resolve("archive").toRealPath());
+        } catch (IOException _) {
+            return false;
         }
     }
 }

@@ -35,7 +35,6 @@ import kestrel.replication.OrderMachine;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.MemberReplacement;
-import kestrel.replication.watch.OldArchives;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +73,6 @@ public final class Node implements Agent {
             Disk disk,
             Disk archiveDisk,
             ArchiveMark archiveMark,
-            OldArchives oldArchives,
             Quirks quirks) {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
@@ -101,8 +99,7 @@ public final class Node implements Agent {
                     mesh,
                     leaders,
                     data,
-                    () -> new Services(
-                            mesh, leaders, condition, site, data, archiveDisk, archiveMark, oldArchives, quirks));
+                    () -> new Services(mesh, leaders, condition, site, data, archiveDisk, archiveMark, quirks));
             role = services;
             reporter = services::report;
             sources = services::sources;

@@ -46,8 +46,6 @@ import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.OldArchives;
-import kestrel.replication.watch.OldCluster;
 import org.jspecify.annotations.Nullable;
 
 /** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */
@@ -77,7 +75,6 @@ final class Services implements Agent {
             DataFolder data,
             Disk archiveDisk,
             ArchiveMark archiveMark,
-            OldArchives oldArchives,
             Quirks quirks) {
         disk = data.top.disk();
         this.leaders = leaders;
@@ -98,7 +95,7 @@ final class Services implements Agent {
         if (funds) {
             Archive archive = Archive.ofTail(archived, mesh.self());
             historian = new Historian(host, archive, index);
-            Fence fence = new Fence(host, archiveDisk, data.filedHistory, archiveMark, oldArchives);
+            Fence fence = new Fence(host, archiveDisk, data.filedHistory, archiveMark);
             replica = process.keepsOrderLog()
                     ? new OrderReplica(host, leaders, condition, fence, site, archive)
                     : new FundsReplica(
@@ -107,7 +104,6 @@ final class Services implements Agent {
                             condition,
                             fence,
                             site,
-                            new OldCluster(mesh, leaders, partition, oldArchives),
                             partition,
                             memory -> Machines.funds(
                                     memory, partition, host.platform().heapBytes(), host.tuning(), errands),
@@ -173,6 +169,9 @@ final class Services implements Agent {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
             HostVitals.reportDenials(host, out);
             replica.siteStatus().report(out);
+        }
+        if (replica instanceof FundsReplica funds) {
+            funds.reportPayouts(out);
         }
         for (Source source : host.sources()) {
             if (source instanceof DerivedService twin) {

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import kestrel.cluster.ArchivePlace;
@@ -19,8 +18,8 @@ import kestrel.cluster.DrillMark;
 import kestrel.cluster.DurableFiles;
 import kestrel.cluster.FolderEdits;
 import kestrel.cluster.InheritanceFile;
+import kestrel.cluster.OldArchives;
 import kestrel.cluster.Placer;
-import kestrel.cluster.Predecessors;
 import kestrel.cluster.Progress;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -37,12 +36,14 @@ import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.operate.Remark;
 import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.payout.PayoutWitness;
 import kestrel.replication.OfflineLog;
 import kestrel.runtime.FolderDisk;
 import kestrel.state.Leadership;
@@ -61,7 +62,7 @@ public final class Restore {
     private long history;
     private @Nullable ClusterFolder restored;
     private @Nullable Venue replaced;
-    private Optional<String> doubt = Optional.empty();
+    private PayoutWitness witness = PayoutWitness.NONE;
 
     /**
      * Reads the whole backup, and fails if it could not be restored. Then finds how far the archives carry it.
@@ -161,11 +162,11 @@ public final class Restore {
      * @param hosts new hosts by old, for those that change
      * @param basePort where the lowest port goes, with all others following, or zero to keep them
      * @param keptKeys those known not to have been revoked since the backup
-     * @param drill whether the venue may open and pay without ending the old cluster
+     * @param drill whether the venue is a rehearsal, which has no witness
      * @param named the archives that the operator named
-     * @return why the venue could not end the old cluster
+     * @return what the venue knows of its witness
      */
-    public Optional<String> into(
+    public PayoutWitness into(
             Path path, Map<String, String> hosts, int basePort, Set<String> keptKeys, boolean drill, List<Path> named) {
         Rehoming rehoming = new Rehoming(hosts, basePort);
         if (reach.forks().isEmpty()) {
@@ -176,13 +177,13 @@ public final class Restore {
         restored = FolderEdits.restore(saved, rehoming.apply(saved.members()), path, folder -> {
             fill(folder, rehoming, keptKeys, drill);
             // Before the cluster file, so that a restore that is killed leaves no venue that can start without them.
-            if (drill) {
+            if (witness.drill()) {
                 DrillMark.set(folder);
-            } else {
-                doubt = new Predecessors(folder).note(saved, named, Objects.requireNonNull(replaced));
+            } else if (!Objects.requireNonNull(replaced).rulebook().includes(Rulebook.V0_7)) {
+                OldArchives.note(folder, saved, named);
             }
         });
-        return doubt;
+        return witness;
     }
 
     private void fill(ClusterFolder folder, Rehoming rehoming, Set<String> keptKeys, boolean drill) {
@@ -221,6 +222,7 @@ public final class Restore {
         List<OfflineLog> logs = funds.logs();
         Venue last = funds.venue();
         replaced = last;
+        witness = drill ? PayoutWitness.DRILL : last.witness();
         // The new cluster file names every process, and addresses that were logged belong to the old machines.
         Placement placement = Placer.fitTo(folder.spec(), last.placement())
                 .withEnrolled(List.of())
@@ -242,7 +244,10 @@ public final class Restore {
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
                 .withSites(last.sites().alone())
                 .withPlacement(placement.withOrigins(inherit(folder, funds.origins())))
-                .owingFence(!drill)
+                .withRulebook(Rulebook.LATEST)
+                .withWitness(witness)
+                .owingFence(
+                        !witness.drill() && (witness.exists() || !folder.file().test()))
                 .nextVersion();
         logs.getFirst().beginHistory(stamp, 0, leadership -> {
             leadership.configure(cleared);

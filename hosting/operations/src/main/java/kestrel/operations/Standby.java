@@ -14,6 +14,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Credential;
+import kestrel.cluster.LocalWitness;
 import kestrel.cluster.Progress;
 import kestrel.cluster.SitesView;
 import kestrel.cluster.StandbyFolder;
@@ -72,6 +73,7 @@ public final class Standby {
         Sites before = liveSites();
         requireKey();
         try (Site site = new Site(cluster, timeout)) {
+            LocalWitness.requireShared(site.survey().wiring().venue().witness());
             SitePlanner.whyNoStandby(site.survey().wiring().venue()).ifPresent(why -> {
                 throw new CommandException(why);
             });

@@ -164,7 +164,13 @@ enum Change {
     /** Tape, the length up to which room is kept for it. */
     TAPE_CLAIMED(2),
     /** A key's tag, the id of its call, and how many more rows or orders that has dealt with. */
-    CALL_COUNTED(3);
+    CALL_COUNTED(3),
+    /** The next record of the payout log. */
+    PAYOUTS_READ(0),
+    /** The serial number of an owed payout, which the transfer lane's slice holds next. */
+    REBOOKED(0),
+    /** Batch, whose next row is a payout that has been rebooked. */
+    ROW_REBOOKED(1);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     static final int FORMAT_VERSION = 1;

@@ -17,6 +17,9 @@ import kestrel.funds.calls.ReadQueues;
 import kestrel.funds.calls.ReversalSteps;
 import kestrel.funds.calls.TapeCalls;
 import kestrel.funds.calls.TransferRequests;
+import kestrel.funds.payouts.PayoutRecorder;
+import kestrel.funds.payouts.Rebooking;
+import kestrel.funds.payouts.WitnessActions;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Pair;
@@ -30,6 +33,7 @@ import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
 import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -50,6 +54,8 @@ final class FundsLeader implements Leadership {
     private final BalanceReads reads;
     private final TransferRequests transfers;
     private final OperatorActions operators;
+    private final PayoutRecorder payouts;
+    private final Rebooking rebooking;
     private final OrderFinder finder;
     private final Removals removals;
     private final RepeatCheck receipts;
@@ -105,14 +111,26 @@ final class FundsLeader implements Leadership {
         freezer = new Freezer(state, recorder, removals, waiters);
         StrayOrders.sweep(state, recorder, waiters);
         strayBalances = new StrayBalances(state, capacity, waiters);
-        operators = new OperatorActions(state, context, recorder, outbox, reversals, prompts, waiters, this::configure);
+        payouts = new PayoutRecorder(state, context, recorder, waiters, this::configure);
+        rebooking = new Rebooking(state, context, recorder, payouts, outbox);
+        operators = new OperatorActions(
+                state,
+                context,
+                recorder,
+                outbox,
+                reversals,
+                prompts,
+                waiters,
+                new WitnessActions(state, payouts, waiters),
+                this::configure);
         readQueues = new ReadQueues(state, context, outbox, waiters);
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, removals, queues, sessions, waiters);
         takeover = new Takeover(state, removals, timers, waiters);
         tapes = new TapeCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
-        transfers = new TransferRequests(state, context, recorder, outbox, barriers, waiters, capacity, room, ledger);
+        transfers = new TransferRequests(
+                state, context, recorder, outbox, barriers, waiters, capacity, room, ledger, payouts);
     }
 
     @Override
@@ -185,6 +203,8 @@ final class FundsLeader implements Leadership {
                         chargeForVenue(throttles.of(envelope));
                         operators.readVenue(caller, envelope, call);
                     });
+                case Call.Rebook call ->
+                    limited(caller, envelope, call.callId(), () -> rebooking.answer(caller, envelope, call));
                 case TapeCall call -> outbox.reply(caller, tapes.answer(caller, call));
                 case Call.Transfers chunk -> transfer(caller, envelope, chunk, () -> false);
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
@@ -233,6 +253,18 @@ final class FundsLeader implements Leadership {
     public void onToldResults(long stamp, BitSet shards) {
         barriers.onToldResults(stamp, shards);
         waiters.wake();
+    }
+
+    @Override
+    public void onWitness(WitnessErrand.Report report) {
+        sessions.flush();
+        payouts.onReport(report);
+        freezer.follow();
+    }
+
+    @Override
+    public long recordedCount() {
+        return state.payouts.recordedCount();
     }
 
     @Override
@@ -299,6 +331,7 @@ final class FundsLeader implements Leadership {
         }
         more |= receipts.work(waiters.now());
         more |= finder.isSearching();
+        payouts.work();
         if (removals.startTurn()) {
             waiters.wake();
             more = true;

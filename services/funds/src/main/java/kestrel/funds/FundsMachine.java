@@ -72,6 +72,7 @@ public final class FundsMachine implements ReplicatedMachine {
         out.flag(venue != null);
         if (venue != null) {
             venue.write(out.u8(Change.FORMAT_VERSION));
+            state.payouts.save(out);
         }
     }
 
@@ -80,6 +81,7 @@ public final class FundsMachine implements ReplicatedMachine {
         state.sessions.buildIndex();
         if (in.flag()) {
             state.setVenue(Replayer.readVenue(in));
+            state.payouts.load(in);
         }
     }
 

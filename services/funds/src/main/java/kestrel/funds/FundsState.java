@@ -3,9 +3,11 @@ package kestrel.funds;
 import static kestrel.state.RecordTable.NONE;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import kestrel.funds.payouts.PayoutState;
 import kestrel.funds.tables.Balances;
 import kestrel.funds.tables.CallCounts;
 import kestrel.funds.tables.CancelTimers;
@@ -41,6 +43,7 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.Split;
 import kestrel.protocol.TextIds;
+import kestrel.protocol.Transfer;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Envelope;
@@ -54,6 +57,8 @@ import kestrel.protocol.operate.ReversalVote;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.RoomStep;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
@@ -85,6 +90,7 @@ public final class FundsState {
     public final Clearings clearings;
     public final Freezes freezes;
     public final Reopening reopening;
+    public final PayoutState payouts;
     public final Restrictions restrictions;
     public final PairPhases phases;
     final QuoteState quotes;
@@ -139,7 +145,8 @@ public final class FundsState {
         freezes = new Freezes(memory);
         reopening = new Reopening(memory);
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
-        restrictions = new Restrictions(retiredKeys, clearings, phases);
+        payouts = new PayoutState(memory);
+        restrictions = new Restrictions(retiredKeys, clearings, phases, payouts);
         notes = new OrderNotes(memory);
         partFills = new PartFills(memory);
         receipts = new Receipts(memory, balances, rules);
@@ -262,6 +269,7 @@ public final class FundsState {
         }
         venue = next;
         restrictions.set(next);
+        payouts.setVenue(next);
         shares.setKeyCount(next.keys().size());
         listing = next.ownership();
         Split split = listing.partitions() > next.listing().partitions()
@@ -314,6 +322,7 @@ public final class FundsState {
                 reopening.follow(venue, next);
             }
         }
+        payouts.follow(venue, next);
         boolean grown = listing != null && next.ownership().partitions() > listing.partitions();
         setVenue(next);
         if (grown) {
@@ -594,10 +603,40 @@ public final class FundsState {
     }
 
     void transfer(int batch, long account, int asset, long units) {
-        moveDirectly(account, asset, units);
-        balances.addNetDeposit(asset, units);
+        depositOrWithdraw(account, asset, units);
         batches.countRow(batch);
-        lanes.move(listing().transferLane(), 1);
+    }
+
+    /** Goes before {@link #transfer}, for one that has an id. */
+    void noteTransfer(int batch, Transfer transfer) {
+        payouts.countTransfer();
+        if (transfer.awaitsWitness) {
+            Payout.Source source = new Payout.Source(
+                    listing().assets().get(transfer.asset),
+                    transfer.reference,
+                    batches.contents(batch),
+                    transfer.keyId);
+            payouts.enqueue(new Payout(
+                    Objects.requireNonNull(transfer.id),
+                    transfer.account,
+                    -transfer.units,
+                    batches.nextRow(batch),
+                    source));
+        }
+    }
+
+    void readPayouts(PayoutRecord record) {
+        payouts.read(record, this::owns, account -> {
+            // A restore has cancelled every order already.
+            if (!reopening.isAwaited()) {
+                clearings.follow(List.of(), List.of(account));
+            }
+        });
+    }
+
+    void rebook(long serial, int asset) {
+        Payout payout = payouts.owed.book(serial);
+        depositOrWithdraw(payout.account(), asset, -payout.units());
     }
 
     void passRow(int batch) {
@@ -641,6 +680,7 @@ public final class FundsState {
         } else {
             dropStraysAtOnce();
         }
+        payouts.owed.keepOnly(this::owns);
         listing().assets().forEach(asset -> balances.halveNetDeposits(asset.id(), actsFor == from));
     }
 
@@ -664,6 +704,12 @@ public final class FundsState {
     private boolean isVenuesKey(long keyTag) {
         return venue != null
                 && venue.keys().stream().anyMatch(key -> key.isVenues() && Envelope.keyTagOf(key) == keyTag);
+    }
+
+    private void depositOrWithdraw(long account, int asset, long units) {
+        moveDirectly(account, asset, units);
+        balances.addNetDeposit(asset, units);
+        lanes.move(listing().transferLane(), 1);
     }
 
     /** For a movement of the transfer lane. */

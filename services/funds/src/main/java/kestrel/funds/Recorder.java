@@ -27,6 +27,8 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.Operated;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.LeaderContext;
 import kestrel.state.RecordTable;
 
@@ -520,6 +522,9 @@ public final class Recorder {
         }
         extendRun();
         slice(state.listing().transferLane()).transfer(transfer);
+        if (transfer.id != null) {
+            state.noteTransfer(batch, transfer);
+        }
         state.transfer(batch, transfer.account, transfer.asset, transfer.units);
     }
 
@@ -529,6 +534,27 @@ public final class Recorder {
             Change.CALL_COUNTED.start(body).varint(keyTag).varint(callId).varint(count);
             state.callCounts.add(keyTag, callId, count);
         }
+    }
+
+    public void readPayouts(PayoutRecord record) {
+        Change.PAYOUTS_READ.start(body).blob(record.bytes());
+        state.readPayouts(record);
+    }
+
+    public void rebook(long serial, Payout payout, int asset) {
+        Transfer transfer = new Transfer().set(payout.account(), asset, -payout.units());
+        transfer.reference = payout.source().reference();
+        transfer.keyId = payout.source().keyId();
+        transfer.id = payout.id();
+        transfer.rebooked = true;
+        Change.REBOOKED.start(body).varint(serial);
+        slice(state.listing().transferLane()).transfer(transfer);
+        state.rebook(serial, asset);
+    }
+
+    public void countRebookedRow(int batch) {
+        Change.ROW_REBOOKED.start(body).varint(batch);
+        state.batches.countRow(batch);
     }
 
     public void failTransfer(int batch, Reason reason) {

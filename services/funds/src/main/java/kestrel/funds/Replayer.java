@@ -19,9 +19,11 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Side;
 import kestrel.protocol.SliceReader;
+import kestrel.protocol.Transfer;
 import kestrel.protocol.UnknownFormatException;
 import kestrel.protocol.ValueLimit;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.ReplicatedMachine.Batch;
@@ -123,6 +125,14 @@ final class Replayer {
                 flush();
                 state.quotes.apply(ladderChange.readResult(in));
             }
+            case PAYOUTS_READ -> {
+                flush();
+                state.readPayouts(PayoutRecord.read(in.blob()));
+            }
+            case REBOOKED -> {
+                flush();
+                state.rebook(in.varint(), nextTransfer(batch).asset);
+            }
             case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
             default -> readNumbers(change, in);
         }
@@ -143,15 +153,27 @@ final class Replayer {
             if (changeCount == changes.length) {
                 flush();
             }
-            SliceReader slice = slice(batch, state.listing().transferLane());
-            Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
+            Transfer transfer = nextTransfer(batch);
+            if (transfer.awaitsWitness) {
+                // Its payout has its row's number, which depends on the changes before it.
+                flush();
+            }
+            if (transfer.id != null) {
+                state.noteTransfer(transferBatch, transfer);
+            }
             changes[changeCount++] = Change.TRANSFERRED;
             numbers[numberAt++] = transferBatch;
-            numbers[numberAt++] = slice.transfer.account;
-            numbers[numberAt++] = slice.transfer.asset;
-            numbers[numberAt++] = slice.transfer.units;
-            prefetch.transfer(slice.transfer.account, slice.transfer.asset);
+            numbers[numberAt++] = transfer.account;
+            numbers[numberAt++] = transfer.asset;
+            numbers[numberAt++] = transfer.units;
+            prefetch.transfer(transfer.account, transfer.asset);
         }
+    }
+
+    private Transfer nextTransfer(Batch batch) {
+        SliceReader slice = slice(batch, state.listing().transferLane());
+        Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
+        return slice.transfer;
     }
 
     private void readNumbers(Change change, Decoder in) {
@@ -220,6 +242,7 @@ final class Replayer {
             case LEDGER_APPLIED -> state.lanes.settle(count(), count());
             case TRANSFERRED -> transfer(count(), number(), count(), number());
             case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
+            case ROW_REBOOKED -> state.batches.countRow(count());
             case ROW_PASSED -> state.passRow(count());
             case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
             case REPLACE_NOTED -> state.receipts.earlierNotes.noteReplace(count(), sending(), number() != 0);
@@ -272,7 +295,7 @@ final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, RENAMED, TAPE_APPENDED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,6 +17,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The frame of one partition: a leader, and a follower that applies each batch as it is sealed. */
 final class FakeGroup implements LeaderContext {
-    int fencesAsked;
-    Optional<String> fenceFailure = Optional.empty();
+    boolean needsWitness;
+    FakeWitness witness = new FakeWitness();
+    private @Nullable WitnessErrand errand;
 
     record Sealed(long stamp, List<Decoder> slices, Decoder body) implements ReplicatedMachine.Batch {
         @Override
@@ -140,6 +141,7 @@ final class FakeGroup implements LeaderContext {
 
     /** The leader dies with its open batch. The follower takes over, and a new one starts from its snapshot. */
     void failOver() {
+        errand = null;
         dropOpenBatch();
         cursors = loggedCursors.clone();
         leader = follower;
@@ -180,9 +182,25 @@ final class FakeGroup implements LeaderContext {
     }
 
     @Override
-    public Optional<String> endOldCluster() {
-        fencesAsked++;
-        return fenceFailure;
+    public boolean needsWitness() {
+        return needsWitness;
+    }
+
+    @Override
+    public void askWitness(WitnessErrand asked) {
+        errand = asked;
+        sealRequested = true;
+    }
+
+    /** Runs the leader's errand, if it has one that may leave. Returns whether it did. */
+    boolean visitWitness() {
+        WitnessErrand due = errand;
+        if (due == null || wantsSeal() || witness.hangs) {
+            return false;
+        }
+        errand = null;
+        leadership.onWitness(witness.run(due));
+        return true;
     }
 
     @Override

@@ -148,6 +148,9 @@ final class FakeVenue {
         if (group.wantsSeal()) {
             seal(partition);
         }
+        if (group.visitWitness()) {
+            turn(partition);
+        }
     }
 
     void seal(int partition) {

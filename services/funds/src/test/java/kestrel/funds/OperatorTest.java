@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.protocol.Allowance;
@@ -33,7 +32,6 @@ import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.BreakerChange;
 import kestrel.protocol.operate.ChangeGuards;
-import kestrel.protocol.operate.EndOldCluster;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
 import kestrel.protocol.operate.ListPair;
@@ -409,39 +407,6 @@ class OperatorTest extends Story {
         operate(new SetHalted(false));
         operate(new SetHalted(true));
         assertThat(transfer("later", out)).isEqualTo(halted);
-    }
-
-    @Test
-    void aRestoredVenueNeitherOpensNorPaysUntilItsLogSaysThatTheOldClusterHasEnded() {
-        Listing restored = venue.listing.with(venue.listing.standing().with(new History(7, 0)));
-        group.leadership.configure(
-                new SetHalted(true).applyTo(FakeVenue.venue(2, restored)).owingFence(true));
-        assertThat(operate(new SetPairState(BTC_USD, PairState.CANCEL_ONLY))).isEmpty();
-        group.failOver();
-        assertThat(transfer("in", new Row(ANN, USD, 1), new Row(ANN, USD, -1L << 50)))
-                .isInstanceOf(Reply.Transferred.class);
-        assertThat(operate(new SetPairState(999, PairState.OPEN))).isNotEmpty();
-        assertThat(group.fencesAsked).as("by what opens and pays nothing").isZero();
-
-        Row out = new Row(ANN, USD, -1);
-        List<Operation> openings = List.of(
-                new SetHalted(false),
-                new SetPairState(BTC_USD, PairState.POST_ONLY),
-                new SetPairState(BTC_USD, PairState.AUCTION));
-        assertThat(openings)
-                .map(opening -> ask(FakeVenue.OPERATOR, opening))
-                .containsOnly(new Reply.Failed(1, Reason.RESULTS_PENDING));
-        assertThat(transfer("out", out)).isEqualTo(new Reply.Failed(1, Reason.NOT_READY));
-
-        group.fenceFailure = Optional.of("no mount");
-        assertThat(openings).map(this::operate).allMatch(why -> why.contains("no mount"));
-        int asked = group.fencesAsked;
-        assertThat(transfer("out", out)).isEqualTo(new Reply.Failed(1, Reason.VENUE_HALTED));
-        assertThat(group.fencesAsked).as("a failure is told only once").isEqualTo(asked + 1);
-
-        assertThat(operate(new EndOldCluster(false))).isEmpty();
-        assertThat(transfer("out", out)).isEqualTo(new Reply.Transferred(1, 1, 0, List.of()));
-        assertThat(openings).map(this::operate).containsOnly("");
     }
 
     @Test

@@ -116,6 +116,19 @@ class ModelTest {
         check("lease " + without, COUNTEREXAMPLE);
     }
 
+    @Test
+    void noTwoVenuesPayTheSameMoney() throws IOException, InterruptedException {
+        check("payouts", SAFE);
+        check("payouts FIND_TAKEOVER", COUNTEREXAMPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CONFIRMS_UNRECORDED", "OVERWRITES", "APPENDS_UNREAD", "FORGETS_PAYOUTS", "KEEPS_UNRECORDED"})
+    void eachRuleOfThePayoutLogIsNeeded(String without) throws IOException, InterruptedException {
+        check("payouts " + without, COUNTEREXAMPLE);
+    }
+
     private static void check(String options, int expected) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("./check"));
         command.addAll(List.of(options.split(" ", -1)));

@@ -229,7 +229,7 @@ final class Clerk {
                 world.note("clerk", "reversed it");
                 trade.postings((account, asset, units) -> rows.add(new Call.Transfers.Row(account, asset, units)));
             }
-            evidence.transferred(token, rows, new TransferBatch.Result(0, List.of()));
+            evidence.transferred(token, rows, new TransferBatch.Result(0, List.of(), 0, false));
             rest();
         });
     }

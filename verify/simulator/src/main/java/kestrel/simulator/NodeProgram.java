@@ -23,7 +23,6 @@ import kestrel.protocol.History;
 import kestrel.protocol.Stamp;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
-import kestrel.replication.watch.OldArchives;
 
 /** A node of this release. */
 public final class NodeProgram implements Program {
@@ -51,7 +50,6 @@ public final class NodeProgram implements Program {
                 launch.disk(),
                 launch.archive(),
                 ArchiveMark.NONE,
-                OldArchives.UNKNOWN,
                 quirks);
     }
 

@@ -77,7 +77,7 @@ class SiteEndingsTest {
             sites.storm.loseWitness(sites.first);
             WitnessMount mount = sites.first.mountOf(sites.first.members().getLast());
             mount.state = State.MOUNTED;
-            var _ = new WitnessFiles(mount, sites.pair.pairing(), "restore").endBothSites();
+            new WitnessFiles(mount, sites.pair.pairing(), "restore").endBothSites();
             sites.runFor(sites.lease);
             restartWithoutWitness(sites, sites.first);
             requireEnded(sites);

@@ -15,7 +15,14 @@ class ServerFolderTest {
     void aRealVenueHasOneKeyAndItsServersRunWithoutIt(@TempDir Path scratch) {
         Path own = scratch.resolve("own");
         Path server = scratch.resolve("server");
-        Invocation.in(own, "init", "--shards=2", "--matching=2", "--gateways=1", "--tls")
+        Invocation.in(
+                        own,
+                        "init",
+                        "--shards=2",
+                        "--matching=2",
+                        "--gateways=1",
+                        "--tls",
+                        "--witness=" + scratch.resolve("witness"))
                 .output();
         Invocation.in(own, "pack", "127.0.0.1", "--first-start", "--to=" + server)
                 .output();

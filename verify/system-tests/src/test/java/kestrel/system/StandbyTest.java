@@ -304,8 +304,8 @@ class StandbyTest {
     }
 
     @Test
-    void aRestoreThatHasOpenedEndsBothSites() {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+    void aRestoreOfTheStandbysBackupHaltsTheLiveSite() {
+        try (TestCluster first = new TestCluster(files.resolve("first"), "--witness=" + files.resolve(witness))) {
             first.upAndFund();
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 String before = first.succeed("balances");
@@ -318,8 +318,7 @@ class StandbyTest {
                     restored.succeed("venue open");
                     assertThat(restored.succeed("balances")).isEqualTo(before);
                 }
-                // The standby's backup names only the standby's archive, so the witness alone has told the first site.
-                TestCluster.await(() -> first.succeed("status").contains("confirms nothing more"));
+                TestCluster.await(() -> first.succeed("venue show").contains("halted"));
             }
         }
     }
@@ -362,43 +361,29 @@ class StandbyTest {
     }
 
     @Test
-    void noRestoreOpensBesideAStandbyThatWasPromotedWhileTheWitnessWasAway() throws IOException {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
-            first.upAndFund();
-            try (TestCluster second = addStandby(first, files.resolve("second"))) {
-                first.succeed("backup", "--to=" + files.resolve("backup"));
-                Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"))
-                        .output();
-                Files.move(files.resolve(witness), files.resolve("away"));
-                second.succeed("standby promote");
-                first.succeed("down");
-                try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
-                    restored.succeed("up");
-                    assertThat(restored.run("venue open").err()).contains("cannot be reached");
-
-                    Files.move(files.resolve("away"), files.resolve(witness));
-                    awaitVerdict();
-                    assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
-                }
-            }
-        }
-    }
-
-    @Test
-    void noBackupFromBeforeTheStandbyOpensBesideItOnceItIsPromoted() {
-        try (TestCluster first = new TestCluster(files.resolve("first"))) {
+    void aBackupFromBeforeTheStandbyOpensOnlyWithTheWitnessAndThePromotedSiteThenPaysNothing() throws IOException {
+        try (TestCluster first = new TestCluster(files.resolve("first"), "--witness=" + files.resolve("payouts"))) {
             first.upAndFund();
             first.succeed("backup", "--to=" + files.resolve("backup"));
             try (TestCluster second = addStandby(first, files.resolve("second"))) {
                 second.succeed("standby promote");
-                awaitVerdict();
+                first.succeed("down");
+                second.succeed("withdraw", "--batch=out", "--file=" + money());
+                Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"), "--no-archive")
+                        .output();
+                try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
+                    Files.move(files.resolve("payouts"), files.resolve("away"));
+                    restored.succeed("up");
+                    assertThat(restored.run("venue open").err()).contains("declined");
+                    Files.move(files.resolve("away"), files.resolve("payouts"));
+                    TestCluster.await(() -> restored.run("venue unbooked").out().contains(",out,"));
+                    restored.succeed("venue open");
+                }
+                assertThat(second.run("withdraw", "--batch=more", "--file=" + money())
+                                .err())
+                        .containsAnyOf("superseded", "witness_away");
+                TestCluster.await(() -> second.succeed("venue show").contains("halted"));
             }
-        }
-        Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("backup"), "--no-archive")
-                .output();
-        try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
-            restored.succeed("up");
-            assertThat(restored.run("venue open").err()).contains("has moved to its standby site");
         }
     }
 
@@ -430,12 +415,6 @@ class StandbyTest {
                 TestCluster.await(() -> first.succeed("standby status").contains("none of its gateways runs"));
             }
         }
-    }
-
-    private void awaitVerdict() {
-        Disk told = new FolderDisk(files.resolve(witness));
-        TestCluster.await(
-                () -> told.list(told.list("").getFirst()).stream().anyMatch(name -> name.endsWith(".verdict")));
     }
 
     private TestCluster addStandby(TestCluster live, Path out) {

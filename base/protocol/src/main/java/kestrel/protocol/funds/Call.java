@@ -28,6 +28,7 @@ public sealed interface Call
                 Call.ReadPauses,
                 Call.Operate,
                 Call.ReadVenue,
+                Call.Rebook,
                 AccountCall,
                 TapeCall {
     /** A client that gives a call an id from here up has drawn it at random, so any call of its key with that id is a copy. */
@@ -54,6 +55,7 @@ public sealed interface Call
             case ReadPlaces.TYPE -> new ReadPlaces(in.varint());
             case ReadPauses.TYPE -> new ReadPauses(in.varint());
             case Operate.TYPE -> new Operate(in.varint(), in.i64(), Operation.read(in));
+            case Rebook.TYPE -> new Rebook(in.varint(), in.flag(), in.varint());
             case ReadVenue.TYPE -> new ReadVenue(in.varint(), in.varint());
             case AccountCall.ReadFate.TYPE -> AccountCall.ReadFate.read(in);
             case AccountCall.ReadOrders.TYPE -> new AccountCall.ReadOrders(in.varint(), in.varint(), (int) in.signed());
@@ -325,6 +327,21 @@ public sealed interface Call
         @Override
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(leastVersion);
+        }
+    }
+
+    /**
+     * An operator's pass over a page of the payouts that the witness has and this partition's log lacks. Answered by {@link Reply.Unbooked}.
+     *
+     * @param books false only to list them
+     * @param from zero, or the {@link Reply.Unbooked#next} of the page before
+     */
+    record Rebook(long callId, boolean books, long from) implements Call {
+        static final int TYPE = 42;
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(TYPE).varint(callId).flag(books).varint(from);
         }
     }
 }

@@ -7,6 +7,7 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.payout.Payout;
 
 /** The answer to a {@link Call}. */
 public sealed interface Reply
@@ -22,6 +23,7 @@ public sealed interface Reply
                 Reply.Pauses,
                 Reply.Decided,
                 Reply.Configured,
+                Reply.Unbooked,
                 AccountReply,
                 TapeReply {
     void write(Encoder out);
@@ -41,12 +43,15 @@ public sealed interface Reply
                         in.varint(),
                         in.varint(),
                         in.count(),
-                        in.list(row -> new Transferred.Failure(row.varint(), Reason.read(row))));
+                        in.list(row -> new Transferred.Failure(row.varint(), Reason.read(row))),
+                        in.hasRemaining() ? in.varint() : 0,
+                        in.hasRemaining() && in.flag());
             case Progress.TYPE -> new Progress(in.varint(), in.list(Decoder::varint), in.flag(), in.varint());
             case Places.TYPE ->
                 new Places(in.varint(), in.varint(), ReportCursor.read(in).withStampsFrom(in));
             case Pauses.TYPE -> new Pauses(in.varint(), in.list(row -> new Pauses.Pause(row.count(), row.varint())));
             case Decided.TYPE -> new Decided(in.varint(), in.varint(), in.text());
+            case Unbooked.TYPE -> Unbooked.read(in);
             case Configured.TYPE -> new Configured(in.varint(), Venue.read(in));
             case AccountReply.FateOf.TYPE -> new AccountReply.FateOf(in.varint(), Fate.read(in));
             case AccountReply.OrdersPart.TYPE ->
@@ -176,9 +181,17 @@ public sealed interface Reply
      * @param nextRow the batch's first undecided row, where a rerun could go on
      * @param repeated how many of the chunk's rows another call had decided before
      * @param failures the chunk's rows that moved nothing, the same on every rerun
+     * @param epoch the venue's, or zero if it has no witness
+     * @param drill whether the venue is a rehearsal
      */
-    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures) implements Reply {
+    record Transferred(long callId, long nextRow, int repeated, List<Failure> failures, long epoch, boolean drill)
+            implements Reply {
         static final int TYPE = 5;
+
+        /** Of a venue with no witness. */
+        public Transferred(long callId, long nextRow, int repeated, List<Failure> failures) {
+            this(callId, nextRow, repeated, failures, 0, false);
+        }
 
         /** Rows are numbered like {@link Call.Transfers#firstRow}. */
         public record Failure(long row, Reason reason) {}
@@ -187,6 +200,9 @@ public sealed interface Reply
         public void write(Encoder out) {
             out.u8(TYPE).varint(callId).varint(nextRow).varint(repeated);
             out.list(failures, (failure, to) -> failure.reason.write(to.varint(failure.row)));
+            if (epoch != 0 || drill) {
+                out.varint(epoch).flag(drill);
+            }
         }
     }
 
@@ -240,6 +256,28 @@ public sealed interface Reply
         @Override
         public void write(Encoder out) {
             venue.write(out.u8(TYPE).varint(callId));
+        }
+    }
+
+    /**
+     * A page of recorded payouts.
+     *
+     * @param booked how many this call has booked
+     * @param left those of the page that are still not booked
+     * @param available for each of those, what its account has available of its asset
+     * @param next where the next page starts, or zero after the last
+     */
+    record Unbooked(long callId, int booked, List<Payout> left, List<Long> available, long next) implements Reply {
+        static final int TYPE = 42;
+
+        @Override
+        public void write(Encoder out) {
+            Payout.writeAll(left, out.u8(TYPE).varint(callId).varint(booked));
+            out.list(available, (units, to) -> to.varint(units)).varint(next);
+        }
+
+        private static Unbooked read(Decoder in) {
+            return new Unbooked(in.varint(), in.count(), Payout.readAll(in), in.list(Decoder::varint), in.varint());
         }
     }
 }

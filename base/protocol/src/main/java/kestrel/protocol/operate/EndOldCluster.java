@@ -6,11 +6,7 @@ import kestrel.protocol.Listing;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 
-/**
- * An operator's word that a restored venue's old cluster confirms nothing more, for when funds cannot reach that one's archive.
- *
- * @param noticePosted false if nothing has told the old cluster, and the operator answers for keeping it stopped
- */
+/** Only the ledgers of release 0.6.0 have it: an operator's word that a restored venue's old cluster had been stopped. */
 public record EndOldCluster(boolean noticePosted) implements Operation {
     static EndOldCluster read(Decoder in) {
         return new EndOldCluster(in.flag());
@@ -33,8 +29,7 @@ public record EndOldCluster(boolean noticePosted) implements Operation {
 
     @Override
     public Venue applyTo(Venue venue) {
-        Declined.unless(venue.owesFence(), "this venue has no old cluster left to end");
-        return venue.owingFence(false);
+        throw new Declined("a restored venue now takes over by a claim in its witness; see kestrel venue open");
     }
 
     @Override

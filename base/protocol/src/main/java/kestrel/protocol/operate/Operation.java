@@ -45,7 +45,9 @@ public interface Operation {
         FINALIZE_UPGRADE(FinalizeUpgrade::read),
         SET_REFERENCE(SetReference::read),
         WITH_REFERENCE(WithReference::read),
-        END_OLD_CLUSTER(EndOldCluster::read);
+        END_OLD_CLUSTER(EndOldCluster::read),
+        SET_WITNESS(SetWitness::read),
+        CLAIM_WITNESS(ClaimWitness::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

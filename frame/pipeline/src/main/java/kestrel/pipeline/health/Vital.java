@@ -49,7 +49,8 @@ public enum Vital {
     STANDBY_ATTACHED("", "Whether transfers, freezes and revocations wait for the standby site."),
     STANDBY_READY("", "Whether the standby site could be promoted, and trade."),
     WITNESS_REACHED("", "Whether this funds member can read the two sites' witness."),
-    SITE_LIVE("", "Whether this funds member's site runs the venue, and is neither a standby nor superseded.");
+    SITE_LIVE("", "Whether this funds member's site runs the venue, and is neither a standby nor superseded."),
+    PAYOUT_LOG_REACHED("", "Whether this funds leader can record withdrawals in the venue's witness.");
 
     private final String label;
     private final String help;

@@ -143,9 +143,9 @@ public enum MessageType {
     HOST_MEMBER,
     /** The sender's secrets have changed, and it signs the link's handshake with those that it has now. */
     PROVE_AGAIN,
-    /** Asks a funds member of a restored venue to post the notice that ends the old cluster. */
+    /** Only release 0.6.0 sent this and the next. */
     POST_END_NOTICE,
-    /** To the first partition's leader: the old cluster has had its notice, and the time to see it. */
+
     OLD_CLUSTER_ENDED,
     /** Tells a funds member of backups in its site's archives. The answer says whether it has them on its disk. */
     PIN_BACKUPS,
@@ -158,5 +158,7 @@ public enum MessageType {
     /** Asks a process whether its archive has all of the ledger that a restore left it to copy. */
     ASK_LEDGER_COPIED,
     /** Between the members of a group, as a link opens and after each change: the sender's incarnation, and the highest on its disk. */
-    INCARNATIONS
+    INCARNATIONS,
+    /** Asks a funds member up to which count of transfers the witness has its partition's withdrawals. */
+    ASK_RECORDED_COUNT
 }

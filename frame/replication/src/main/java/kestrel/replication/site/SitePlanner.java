@@ -24,14 +24,13 @@ public final class SitePlanner {
 
     private final Group group;
     private final SiteLease lease;
-    private final PairNotes notes;
+
     private final List<Proof> proofs = new ArrayList<>();
     private @Nullable Change wanted;
     private long behindAt;
     private long plannedAt;
 
-    public SitePlanner(Group group, SiteLease lease, PairNotes notes) {
-        this.notes = notes;
+    public SitePlanner(Group group, SiteLease lease) {
         this.group = group;
         this.lease = lease;
     }
@@ -43,7 +42,7 @@ public final class SitePlanner {
         }
         if (venue.owesFence()) {
             return Optional.of(
-                    "the venue was restored, and has not ended its old cluster; run kestrel venue open first");
+                    "the venue has begun a new history, and has not claimed its witness; run kestrel venue open first");
         }
         return isUndivided(venue)
                 ? Optional.empty()
@@ -116,20 +115,9 @@ public final class SitePlanner {
         whyNoStandby(led).ifPresentOrElse(answer, () -> {
             Witness witness = lease.open(pair);
             witness.begin(reached -> {
-                if (reached) {
-                    noteAndPair(led, pair, answer);
-                } else {
-                    answer.accept(cannotWrite(witness));
-                }
+                answer.accept(reached ? want(led.sites(), pair) : cannotWrite(witness));
             });
         });
-    }
-
-    private void noteAndPair(Venue led, Sites pair, Consumer<String> answer) {
-        String refusal =
-                group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
-        notes.noteAhead(
-                led.withSites(pair).nextVersion(), noted -> answer.accept(noted ? want(led.sites(), pair) : refusal));
     }
 
     private void change(SiteRequest.Kind kind, Sites now, Consumer<String> answer) {

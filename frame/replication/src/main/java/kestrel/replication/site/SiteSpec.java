@@ -24,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  * @param witnesses opens a {@link Sites#witness}. It runs on a worker, and may throw {@code UncheckedIOException}
  * @param history the one that the cluster file names, or {@link History#UNKNOWN}
  * @param standby null unless the site was made as a standby
+ * @param needsWitness see {@link kestrel.state.LeaderContext#needsWitness}
  */
 public record SiteSpec(
         Function<String, Disk> witnesses,
         long history,
-        @Nullable Standby standby) {
+        @Nullable Standby standby,
+        boolean needsWitness) {
     /** For a cluster that will never have a standby. */
     public static final SiteSpec SOLE = new SiteSpec(
             place -> {
@@ -38,6 +40,11 @@ public record SiteSpec(
             null);
 
     private static final int TERM_BITS = 24;
+
+    /** Of a test cluster. */
+    public SiteSpec(Function<String, Disk> witnesses, long history, @Nullable Standby standby) {
+        this(witnesses, history, standby, false);
+    }
 
     /**
      * A site that follows another until it is promoted.
@@ -109,6 +116,7 @@ public record SiteSpec(
         Listing listing = next.listing();
         History begun = History.after(listing.history(), Stamp.micros(lastStamp), nowMicros / 1_000_000, random);
         return new SetHalted(true)
-                .applyTo(next.withListing(listing.with(listing.standing().with(begun))));
+                .applyTo(next.withListing(listing.with(listing.standing().with(begun))))
+                .owingFence(last.owesFence() || last.witness().exists());
     }
 }

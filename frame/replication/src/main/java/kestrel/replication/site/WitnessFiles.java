@@ -82,29 +82,9 @@ public final class WitnessFiles {
         return read();
     }
 
-    public boolean hasPromoted() {
-        return read().verdict == Verdict.PROMOTED;
-    }
-
-    /**
-     * For a restore. Returns false if the standby may have been promoted. A promotion whose file comes later never begins, since
-     * readers go by the last attachment.
-     */
-    public boolean endBothSites() {
-        if (hasPromoted()) {
-            return false;
-        }
+    /** What release 0.6.0 wrote when a restored venue opened. Tests of the sites' obedience to it use this. */
+    public void endBothSites() {
         var _ = settle(LAST, Verdict.RESTORED);
-        return words().noneMatch(word -> word.verdict == Verdict.PROMOTED);
-    }
-
-    /** Whether this attachment, or a later one, was ended by a detach. The live site may then need no lease. */
-    public boolean hasDetached(long attachment) {
-        return words().anyMatch(word -> word.verdict == Verdict.DETACHED && word.attachment >= attachment);
-    }
-
-    private Stream<Word> words() {
-        return folder.numbersAfresh(VERDICT).stream().map(this::read);
     }
 
     private Word read(long attachment) {

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.protocol.Sites;
 
-/** The mark by which a funds member promises a restored venue that it looks for notices in this archive. */
+/** The mark by which a funds member promises a venue that release 0.6.0 restores that it looks for notices in this archive. */
 @FunctionalInterface
 public interface ArchiveMark {
     /** For a cluster that is never restored. */
@@ -18,6 +18,11 @@ public interface ArchiveMark {
      * @param isThere whether this is the member's archive, and not what is left while that is away
      */
     Finding keep(Whereabouts whereabouts, Sites sites, BooleanSupplier isThere);
+
+    /** The same once the upgrade is final. With no marks, a restore by release 0.6.0 opens only on an operator's word. */
+    default Finding takeBack(BooleanSupplier isThere) {
+        return Finding.NOTHING;
+    }
 
     /**
      * What one look has shown.

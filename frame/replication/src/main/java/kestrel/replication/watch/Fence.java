@@ -12,14 +12,16 @@ import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.platform.Disk;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
 import kestrel.replication.watch.ArchiveMark.Finding;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a funds member for good once its venue has been restored and opened elsewhere. It looks for {@link EndNotices} in the
- * archive all the time, keeps one that it finds, and tells the other members, whose way to the archive may be cut.
+ * Stops a funds member for good once a venue that knows of no witness has been restored in its place, as by release 0.6.0. It looks
+ * for {@link EndNotices} in the archive, keeps one that it finds, and tells the other members, whose way to the archive may be cut.
+ * This and the marks serve only venues that have, or had, the rules of 0.6.0. The payout log fences all others.
  *
  * <p>A member takes no part while it may have missed a notice: until its {@link Vigil} is up to date, and while its {@link ArchiveMark}
  * stands in storage where it no longer looks. An archive that is away must not stop trading, and so fences nothing meanwhile.
@@ -38,18 +40,18 @@ public final class Fence {
     private final long history;
     private final ArchiveMark mark;
     private final Vigil<Optional<Finding>> vigil;
-    private final LateNotices lateNotices;
 
     // Read by the looks.
     private volatile Whereabouts whereabouts = Whereabouts.NONE;
     private volatile Sites sites = Sites.FIRST;
+    private volatile boolean keepsMark = true;
 
     private OptionalLong successor;
     private String obstacle = "";
     private long tellAt;
 
     /** @param history the one that the cluster file names */
-    public Fence(Host host, Disk archiveDisk, long history, ArchiveMark mark, OldArchives oldArchives) {
+    public Fence(Host host, Disk archiveDisk, long history, ArchiveMark mark) {
         this.host = host;
         mesh = host.mesh();
         this.history = history;
@@ -59,7 +61,7 @@ public final class Fence {
         kept = new EndNotices(host.folder("").disk());
         vigil = new Vigil<>(host.platform(), true, this::look, found -> found.ifPresent(this::onFinding));
         successor = kept.after(history);
-        lateNotices = new LateNotices(host, oldArchives, this::end);
+
         mesh.on(MessageType.HISTORY_ENDED, (_, message) -> end(message.varint()));
     }
 
@@ -70,13 +72,10 @@ public final class Fence {
             return false;
         }
         follow(mesh.whereabouts(), venue == null ? sites : venue.sites());
-        boolean hasSeenOldArchives = lateNotices.admits(venue, nowNanos);
-        return vigil.isUpToDate(nowNanos) && hasSeenOldArchives && obstacle.isEmpty();
-    }
-
-    /** Where it looks. */
-    public Disk archiveDisk() {
-        return archiveDisk;
+        if (venue != null && venue.rulebook().includes(Rulebook.V0_7)) {
+            keepsMark = false;
+        }
+        return vigil.isUpToDate(nowNanos) && obstacle.isEmpty();
     }
 
     public boolean hasEnded() {
@@ -93,7 +92,7 @@ public final class Fence {
         return !hasEnded()
                 ? obstacle
                 : "the venue was restored and has opened elsewhere, as history " + successor.orElseThrow()
-                        + ", so this cluster confirms nothing more. Stop it for good. If that was only a drill, see the runbooks";
+                        + ", so this cluster confirms nothing more. Stop it for good";
     }
 
     private void follow(Whereabouts known, Sites now) {
@@ -109,7 +108,10 @@ public final class Fence {
             return new Vigil.Look<>(
                     true,
                     ofNotice(archive.afreshAfter(history))
-                            .or(() -> Optional.of(mark.keep(whereabouts, sites, host::isArchiveThere))));
+                            .or(() -> Optional.of(
+                                    keepsMark
+                                            ? mark.keep(whereabouts, sites, host::isArchiveThere)
+                                            : mark.takeBack(host::isArchiveThere))));
         } catch (UncheckedIOException _) {
             return new Vigil.Look<>(false, ofNotice(glance()));
         }

@@ -42,7 +42,7 @@ class SiteLeaseTest {
 
     @Test
     void aVerdictEndsTheSiteThatLoggedThePair() {
-        var _ = witness.endBothSites();
+        witness.endBothSites();
 
         start(History.UNKNOWN);
 
@@ -51,7 +51,7 @@ class SiteLeaseTest {
 
     @Test
     void aRestoredVenueThatReplaysThePairNeedsNoLeaseAndTakesNoVerdict() {
-        var _ = witness.endBothSites();
+        witness.endBothSites();
 
         start(179_000_000_012_345L);
 

@@ -11,9 +11,11 @@ import kestrel.funds.Outbox;
 import kestrel.funds.Prompts;
 import kestrel.funds.Recorder;
 import kestrel.funds.Waiters;
+import kestrel.funds.payouts.WitnessActions;
 import kestrel.funds.tables.Decisions;
 import kestrel.funds.tables.RetiredKeys;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.PairState;
@@ -23,6 +25,7 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.AddPartition;
+import kestrel.protocol.operate.ClaimWitness;
 import kestrel.protocol.operate.Declined;
 import kestrel.protocol.operate.IssueKey;
 import kestrel.protocol.operate.ListAsset;
@@ -33,7 +36,9 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.ReverseTrade;
 import kestrel.protocol.operate.SetAside;
 import kestrel.protocol.operate.SetFrozen;
+import kestrel.protocol.operate.SetWitness;
 import kestrel.protocol.operate.WithReference;
+import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,7 @@ public final class OperatorActions {
     private final Consumer<Venue> configure;
     private final ReversalSteps reversals;
     private final Prompts prompts;
+    private final WitnessActions witness;
     /** Every account that is frozen has been so since this version of the venue. */
     private long frozenSince;
 
@@ -65,7 +71,9 @@ public final class OperatorActions {
             ReversalSteps reversals,
             Prompts prompts,
             Waiters clock,
+            WitnessActions witness,
             Consumer<Venue> configure) {
+        this.witness = witness;
         pace = new FirmPace(clock);
         freezeOrder = new FreezeOrder(clock, this::decline);
         this.prompts = prompts;
@@ -155,7 +163,7 @@ public final class OperatorActions {
             case ISSUE_KEY, REVOKE_KEY, SET_FROZEN, REVERSE_TRADE, REVERSAL_VOTE -> true;
             case LIST_ASSET, LIST_PAIR, SET_FEES, SET_PAIR_STATE -> true;
             case SET_PROTECTION, CHANGE_GUARDS, SET_REFERENCE, WITH_REFERENCE -> true;
-            case SET_ASIDE, BRING_BACK, FINALIZE_UPGRADE, END_OLD_CLUSTER -> true;
+            case SET_ASIDE, BRING_BACK, FINALIZE_UPGRADE, END_OLD_CLUSTER, SET_WITNESS, CLAIM_WITNESS -> true;
             // A forced promotion halts the venue anyway.
             case SET_HALTED -> false;
             // These tend the site's own machines, which must be possible while its standby is away.
@@ -187,7 +195,7 @@ public final class OperatorActions {
         // Either step may be declined, and then neither is made.
         requireActive(both);
         requireRoom(both.applyTo(venue), venue, both.change() instanceof ListPair);
-        if (awaitsFence(both.applyTo(venue))) {
+        if (awaitsClaim(both.applyTo(venue))) {
             return Decisions.UNDECIDED;
         }
         long version = venue.version();
@@ -231,9 +239,17 @@ public final class OperatorActions {
             Declined.unless(
                     fromStamp > state.lanes.appliedStamp(shard), "shard " + shard + " has already got past that batch");
         }
-        if (awaitsFence(next)) {
+        if (awaitsClaim(next) || (operation instanceof ClaimWitness claim && !witness.claim(claim))) {
             return Decisions.UNDECIDED;
         }
+        if (operation instanceof SetWitness set) {
+            PayoutWitness named = witness.name(set);
+            if (named == null) {
+                return Decisions.UNDECIDED;
+            }
+            next = next.withWitness(named);
+        }
+        next = next.owingFence(next.owesFence() && isShut(next.listing()));
 
         next = next.nextVersion();
         frozenSince = next.frozen().size() > venue.frozen().size() ? next.version() : frozenSince;
@@ -245,17 +261,9 @@ public final class OperatorActions {
         return next.version();
     }
 
-    /** Ending the old cluster is for good, so this comes after every other reason to decline. */
-    private boolean awaitsFence(Venue next) {
-        if (!next.owesFence() || isShut(next.listing())) {
-            return false;
-        }
-        Optional<String> failure = context.endOldCluster();
-        Declined.unless(
-                failure.isEmpty(),
-                "the venue stays halted, since the old cluster could not be told to stop: " + failure.orElse("")
-                        + ". Try again, or run kestrel venue end-old-cluster");
-        return true;
+    /** A claim halts the old venue, so this comes after every other reason to decline. */
+    private boolean awaitsClaim(Venue next) {
+        return next.owesFence() && !isShut(next.listing()) && !witness.claim(new ClaimWitness(History.UNKNOWN));
     }
 
     private static boolean isShut(Listing listing) {

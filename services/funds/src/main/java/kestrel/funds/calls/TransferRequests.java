@@ -18,6 +18,8 @@ import kestrel.funds.Outbox;
 import kestrel.funds.Prefetch;
 import kestrel.funds.Recorder;
 import kestrel.funds.Waiters;
+import kestrel.funds.payouts.HeldAnswers;
+import kestrel.funds.payouts.PayoutRecorder;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
@@ -27,6 +29,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.LeaderContext;
 import kestrel.state.Lookahead;
 import kestrel.state.RetiredBatches;
@@ -49,6 +52,8 @@ public final class TransferRequests {
     private final DepositRoom room;
     private final BatchKeeper keeper;
     private final RowDigests digests;
+    private final PayoutRecorder payouts;
+    private final HeldAnswers heldAnswers;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private final Transfer transfer = new Transfer();
     private final Prefetch prefetch;
@@ -62,7 +67,10 @@ public final class TransferRequests {
             Waiters waiters,
             Capacity capacity,
             DepositRoom room,
-            RetiredBatches ledger) {
+            RetiredBatches ledger,
+            PayoutRecorder payouts) {
+        this.payouts = payouts;
+        heldAnswers = new HeldAnswers(state.payouts, payouts, outbox, waiters);
         this.room = room;
         this.state = state;
         this.context = context;
@@ -104,7 +112,10 @@ public final class TransferRequests {
             if (reply == null) {
                 waitingBatches.add(chunk.call.batchId());
             } else {
-                if (reply instanceof Reply.Transferred) {
+                if (reply instanceof Reply.Transferred answer
+                        && chunk.call.rows().stream().anyMatch(row -> row.units() < 0)) {
+                    heldAnswers.send(chunk.caller, answer);
+                } else if (reply instanceof Reply.Transferred) {
                     outbox.replyLasting(chunk.caller, reply);
                 } else {
                     outbox.reply(chunk.caller, reply);
@@ -155,12 +166,8 @@ public final class TransferRequests {
                 : Reason.AT_CAPACITY;
     }
 
-    /** For a withdrawal that nothing else stands against, since ending the old cluster is for good. */
-    private @Nullable Reason awaitFence() {
-        if (!Objects.requireNonNull(state.venue()).owesFence()) {
-            return null;
-        }
-        return context.endOldCluster().isPresent() ? Reason.VENUE_HALTED : Reason.NOT_READY;
+    private PayoutWitness witness() {
+        return Objects.requireNonNull(state.venue()).witness();
     }
 
     private final class Chunk {
@@ -168,6 +175,7 @@ public final class TransferRequests {
         private final String keyId;
         private final boolean byOperator;
         private final Call.Transfers call;
+        private final Digest id;
         private final BooleanSupplier isDisplaced;
         private final Barriers.Barrier barrier = barriers.current();
         private final long roomMark = room.mark();
@@ -187,6 +195,7 @@ public final class TransferRequests {
             keyId = sender.keyId();
             byOperator = sender.isVenues();
             this.call = call;
+            id = Digest.of(call.batchId());
         }
 
         /** Null until it has ended. */
@@ -201,14 +210,20 @@ public final class TransferRequests {
             if (isDisplaced.getAsBoolean()) {
                 return new Reply.Failed(call.callId(), Reason.NOT_READY);
             }
+            if (state.payouts.owed.reserves(call.batchId())) {
+                return new Reply.Failed(
+                        call.callId(), payouts.isSuperseded() ? Reason.SUPERSEDED : Reason.AWAITS_REBOOKING);
+            }
             Reason failure = batch == NONE ? start() : null;
             if (failure != null) {
                 return new Reply.Failed(call.callId(), failure);
             }
             long firstRow = state.batches.nextRow(batch);
+            int repeatedBefore = repeated;
             Reply reply = decideRows();
             digests.record(batch, caller.keyTag(), call, firstRow);
-            recorder.countForCall(caller.keyTag(), call.callId(), state.batches.nextRow(batch) - firstRow);
+            int rebooked = repeated - repeatedBefore;
+            recorder.countForCall(caller.keyTag(), call.callId(), state.batches.nextRow(batch) - firstRow - rebooked);
             return reply;
         }
 
@@ -218,25 +233,39 @@ public final class TransferRequests {
                     return null;
                 }
                 Row row = nextRow();
+                if (isRebooked(row)) {
+                    recorder.countRebookedRow(batch);
+                    repeated++;
+                    continue;
+                }
                 Reason reason = check(row);
-                reason = reason == null && row.units() < 0 ? awaitFence() : reason;
                 if (reason == null) {
                     renewDeadline();
                     recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
                     transfer.reference = call.batchId();
                     transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
+                    transfer.id = state.rules.recordPayouts() ? state.payouts.nextId(state.partition) : null;
+                    transfer.awaitsWitness = row.units() < 0 && witness().exists();
                     recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
                 } else if (!reason.retryable() && !state.owns(row.account())) {
                     recorder.passRow(batch);
                 } else if (!reason.retryable()) {
                     recorder.failTransfer(batch, reason);
-                } else if (reason == Reason.RESULTS_PENDING && !waiters.hasPassed(deadline) && !awaitsDeadShard(row)) {
+                } else if ((reason == Reason.RESULTS_PENDING || reason == Reason.WITNESS_AWAY)
+                        && !waiters.hasPassed(deadline)
+                        && !awaitsDeadShard(row)) {
                     return null;
                 } else {
                     return new Reply.Failed(call.callId(), reason);
                 }
             }
             return result();
+        }
+
+        private boolean isRebooked(Row row) {
+            return row.units() < 0
+                    && state.owns(row.account())
+                    && state.payouts.owed.isBooked(id, state.batches.nextRow(batch), row.account());
         }
 
         /** Goes before a transfer, which a later withdrawal may have to wait for. That is in vain if the ledger still lacks the last. */
@@ -267,7 +296,9 @@ public final class TransferRequests {
         }
 
         private @Nullable Reason start() {
-            Digest id = Digest.of(call.batchId());
+            if (state.payouts.owed.contradicts(id, Digest.of(call.contentHash()))) {
+                return Reason.BATCH_MISMATCH;
+            }
             Reason refusal = refusal();
             if (refusal == null) {
                 int wanted = state.batches.find(id);
@@ -316,6 +347,13 @@ public final class TransferRequests {
             if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
                 return Reason.SHARD_RECOVERING;
             }
+            // Until the witness has been read, a final answer could contradict a payout that it holds.
+            Reason obstacle = row.units() < 0
+                    ? payouts.againstWithdrawal()
+                    : payouts.isSuperseded() && !state.reopening.isAwaited() ? Reason.SUPERSEDED : null;
+            if (obstacle != null) {
+                return obstacle;
+            }
             Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator));
             if (fault != null || row.units() > 0) {
                 return fault;
@@ -332,7 +370,7 @@ public final class TransferRequests {
         }
 
         private boolean awaitsDeadShard(Row row) {
-            if (row.units() > 0 || check(row) != Reason.RESULTS_PENDING) {
+            if (row.units() > 0 || payouts.againstWithdrawal() != null || check(row) != Reason.RESULTS_PENDING) {
                 return false;
             }
             Barriers.Wait wait = barrier.waitFor(row.account());
@@ -350,7 +388,13 @@ public final class TransferRequests {
                     failures.add(new Reply.Transferred.Failure(row, reason));
                 }
             }
-            return new Reply.Transferred(call.callId(), state.batches.nextRow(batch), repeated - repeatedOwn, failures);
+            return new Reply.Transferred(
+                    call.callId(),
+                    state.batches.nextRow(batch),
+                    repeated - repeatedOwn,
+                    failures,
+                    witness().epoch(),
+                    witness().drill());
         }
     }
 }

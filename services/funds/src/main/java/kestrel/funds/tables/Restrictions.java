@@ -2,6 +2,7 @@ package kestrel.funds.tables;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import kestrel.funds.payouts.PayoutState;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -21,12 +22,14 @@ public final class Restrictions {
     private final RetiredKeys retiredKeys;
     private final Clearings clearings;
     private final PairPhases phases;
+    private final PayoutState payouts;
     private long version;
     private final BitSet overcharging = new BitSet();
     private long[] frozen = {};
     private long[] revokedKeyTags = {};
 
-    public Restrictions(RetiredKeys retiredKeys, Clearings clearings, PairPhases phases) {
+    public Restrictions(RetiredKeys retiredKeys, Clearings clearings, PairPhases phases, PayoutState payouts) {
+        this.payouts = payouts;
         this.phases = phases;
         this.clearings = clearings;
         this.retiredKeys = retiredKeys;
@@ -53,7 +56,7 @@ public final class Restrictions {
     }
 
     public boolean isFrozen(long account) {
-        return frozen.length > 0 && Arrays.binarySearch(frozen, account) >= 0;
+        return (frozen.length > 0 && Arrays.binarySearch(frozen, account) >= 0) || payouts.owed.freezes(account);
     }
 
     /** Why the request may not go to the pair, or null. */
@@ -67,6 +70,10 @@ public final class Restrictions {
         if (clearings.isOwed(request.account)) {
             // It would be cancelled with those from before the freeze.
             return Reason.RESULTS_PENDING;
+        }
+        if (payouts.lacksClaim() && pair.state() != PairState.HALTED) {
+            // The account may be about to be frozen.
+            return Reason.NOT_READY;
         }
         if (overcharging.get(pair.id())) {
             return Reason.PAIR_CANCEL_ONLY;

@@ -155,7 +155,7 @@ public final class TransferBatches {
         return Digest.of(contentHash).equals(contents(slot));
     }
 
-    private Digest contents(int slot) {
+    public Digest contents(int slot) {
         return new Digest(batches.get(slot, HASH_HIGH), batches.get(slot, HASH_LOW));
     }
 

@@ -80,7 +80,7 @@ class EndedHistoryTest {
         assertThat(rows("trades", whole)).isEqualTo(trades).allMatch(row -> row.startsWith("BTC-USD,"));
         assertThat(rows("account frozen", whole)).containsExactly("3");
         assertThat(rows("orders", whole)).isEmpty();
-        String history = rows("venue show", whole).getFirst().replace("halted,", "");
+        String history = rows("venue show", whole).getFirst().split(",", -1)[1];
         assertThat(history).matches("[0-9]{15}");
         Path bank = files.resolve("bank.toml");
         succeed("key issue bank --access transfer --accounts all --out " + bank, whole);

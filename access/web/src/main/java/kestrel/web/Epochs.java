@@ -1,0 +1,38 @@
+package kestrel.web;
+
+import kestrel.protocol.History;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Words;
+import kestrel.protocol.client.Closure;
+
+/** What custody is told of the venue's epoch, and may ask of it. */
+final class Epochs {
+    private Epochs() {}
+
+    /** A venue with no witness, and so no epoch, says nothing unless it is a drill. */
+    static void write(long epoch, boolean drill, Json out) {
+        if (drill) {
+            out.flag("drill", true);
+        } else if (epoch != 0) {
+            out.number("epoch", epoch);
+        }
+    }
+
+    static void require(long named, long own) {
+        if (named > own) {
+            throw HttpError.of(
+                    Reason.SUPERSEDED,
+                    "epoch " + named
+                            + " is later than any that this gateway knows of; send the same to the venue that has it");
+        }
+    }
+
+    /** A later history has not ended, so its clients must not be told to start afresh here. */
+    static void requireHistory(long named, long own) {
+        if (named != own) {
+            throw named > own
+                    ? HttpError.of(Reason.SUPERSEDED, History.ended(named, own))
+                    : new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(named, own));
+        }
+    }
+}

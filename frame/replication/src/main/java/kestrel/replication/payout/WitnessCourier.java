@@ -1,0 +1,150 @@
+package kestrel.replication.payout;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.pipeline.mesh.Mesh;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.platform.Agent;
+import kestrel.platform.Disk;
+import kestrel.platform.Platform;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.replication.site.SiteSpec;
+import kestrel.replication.watch.Lookouts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a funds leader's errands at the witness, on workers of its own, since storage that is away may hang. It appends nothing
+ * that a new leader, or a promoted standby, could lack.
+ */
+public final class WitnessCourier {
+    private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+    private record Recorded(long batchEnd, long count) {}
+
+    private final Platform platform;
+    private final SiteSpec site;
+    private final PayoutFiles files;
+    /** A bucket's connections are kept from one errand to the next. The workers share this. */
+    private final Map<String, Disk> buckets = new ConcurrentHashMap<>();
+
+    private final ArrayDeque<Recorded> uncommitted = new ArrayDeque<>();
+    private @Nullable Lookouts workers;
+    private @Nullable WitnessErrand waiting;
+    private long waitsForPosition;
+    /** Rises when the errand under way is given up, so that its report is dropped. */
+    private long attempt;
+
+    private long overdueAt = Agent.IDLE;
+    private @Nullable Report report;
+    private long recordedCount;
+    private String trouble = "";
+
+    public WitnessCourier(Mesh mesh, SiteSpec site) {
+        platform = mesh.platform();
+        this.site = site;
+        files = new PayoutFiles(this::open, mesh.spec().id());
+        mesh.onCall(MessageType.ASK_RECORDED_COUNT, (_, answer) -> answer.accept(new Encoder().varint(recordedCount)));
+    }
+
+    /** See {@link kestrel.state.LeaderContext#needsWitness}. */
+    public boolean needsWitness() {
+        return site.needsWitness();
+    }
+
+    /** The errand starts once the log is safe up to the position. */
+    public void send(WitnessErrand errand, long afterPosition) {
+        waiting = errand;
+        waitsForPosition = afterPosition;
+    }
+
+    /** Takes the machine's {@link kestrel.state.Leadership#recordedCount} as of a batch. */
+    public void onSealed(long batchEnd, long count) {
+        if (count > (uncommitted.isEmpty() ? recordedCount : uncommitted.getLast().count)) {
+            uncommitted.add(new Recorded(batchEnd, count));
+        }
+    }
+
+    /** {@code copied} is the end of what the standby has, or the commit if nothing need wait for one. */
+    public void step(long commit, long copied, long nowNanos) {
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().batchEnd <= commit) {
+            recordedCount = uncommitted.removeFirst().count;
+        }
+        if (waiting != null && waitsForPosition <= Math.min(commit, copied)) {
+            start(waiting, nowNanos);
+            waiting = null;
+        } else if (nowNanos >= overdueAt) {
+            finish(Report.failed("it does not answer"));
+        }
+    }
+
+    public boolean hasReport() {
+        return report != null;
+    }
+
+    public @Nullable Report takeReport() {
+        Report taken = report;
+        report = null;
+        return taken;
+    }
+
+    /** Whether the last errand of this leadership failed. */
+    public boolean isWitnessAway() {
+        return !trouble.isEmpty();
+    }
+
+    public void onLeadLost() {
+        attempt++;
+        overdueAt = Agent.IDLE;
+        waiting = null;
+        report = null;
+        trouble = "";
+        uncommitted.clear();
+    }
+
+    private void start(WitnessErrand errand, long nowNanos) {
+        workers = workers == null ? new Lookouts(platform, "payouts") : workers;
+        overdueAt = nowNanos + PATIENCE_NANOS;
+        if (workers.hasRoom()) {
+            long started = attempt;
+            long draftId = platform.random().nextLong();
+            workers.submit(() -> files.run(errand, draftId), done -> {
+                if (started == attempt) {
+                    finish(done);
+                }
+            });
+        }
+    }
+
+    private void finish(Report done) {
+        attempt++;
+        overdueAt = Agent.IDLE;
+        report = done;
+        if (!done.trouble().equals(trouble)) {
+            trouble = done.trouble();
+            platform.note(trouble.isEmpty() ? "the witness answers" : "cannot use the witness: " + trouble);
+        }
+        if (!trouble.isEmpty()) {
+            // Its key may have been changed.
+            buckets.clear();
+        }
+        for (PayoutRecord record : done.records()) {
+            if (record.content() instanceof PayoutRecord.Claim(long history, long epoch)) {
+                platform.note("history " + history + " has claimed the payout log, with epoch " + epoch);
+            }
+        }
+    }
+
+    private Disk open(String place) {
+        Disk disk = Objects.requireNonNullElseGet(
+                buckets.get(place), () -> site.witnesses().apply(place));
+        if (!disk.canChangeFiles()) {
+            buckets.put(place, disk);
+        }
+        return disk;
+    }
+}

@@ -1,0 +1,93 @@
+package kestrel.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import kestrel.platform.Disk;
+import kestrel.protocol.payout.PayoutWitness;
+import kestrel.runtime.FolderDisk;
+
+/**
+ * The witness that {@code init} makes beside the folder of a cluster on one host. Its name binds it to that machine and inode, so a
+ * copy, from which a second venue could pay, counts as lost.
+ */
+public final class LocalWitness {
+    private static final Pattern NAME = Pattern.compile("(/.*) \\(only at machine \\p{XDigit}+, inode \\d+\\)");
+    /** Tells a command that cannot ask funds. */
+    private static final String NOTE = "local-witness";
+
+    private static final String ADVICE =
+            "the venue's witness is on this machine alone, so no other could use it. First move it to"
+                    + " storage that all funds hosts reach, with kestrel venue witness W";
+
+    private LocalWitness() {}
+
+    public static boolean isLocal(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    public static void requireShared(PayoutWitness witness) {
+        if (isLocal(witness.place())) {
+            throw new CommandException(ADVICE);
+        }
+    }
+
+    /** For a folder whose venue has been given another witness. */
+    public static void forget(ClusterFolder folder) {
+        try {
+            Files.deleteIfExists(noteIn(folder));
+        } catch (IOException e) {
+            throw CommandException.cannot("delete", noteIn(folder), e);
+        }
+    }
+
+    static void requireMoved(ClusterFolder folder) {
+        if (Files.exists(noteIn(folder))) {
+            throw new CommandException(ADVICE);
+        }
+    }
+
+    /** Makes its folder, and returns its name. */
+    static String create(ClusterFolder folder) {
+        Path path = Path.of(folder.path() + "-witness");
+        try {
+            FolderDisk.createFolders(path);
+            return nameOf(path);
+        } catch (IOException e) {
+            throw new CommandException(
+                    "cannot make the venue's witness in " + path + " (" + e + "); name a place with --witness", e);
+        }
+    }
+
+    static void note(ClusterFolder folder, String name) throws IOException {
+        DurableFiles.write(noteIn(folder), name + "\n", DurableFiles.PRIVATE);
+    }
+
+    /** Throws {@code UncheckedIOException} unless it is still the very folder that was made. */
+    static Disk open(String name) {
+        Matcher parts = NAME.matcher(name);
+        Path path = Path.of(parts.matches() ? parts.group(1) : name);
+        try {
+            if (!nameOf(path).equals(name)) {
+                throw new UncheckedIOException(
+                        path + " is a copy of the witness that init made, or is on another machine",
+                        new IOException(name));
+            }
+            return new FolderDisk(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + path, e);
+        }
+    }
+
+    private static String nameOf(Path path) throws IOException {
+        return path + " (only at machine " + ArchiveSpot.THIS_MACHINE.substring(0, 12) + ", inode "
+                + Long.toUnsignedString((Long) Files.getAttribute(path, "unix:ino")) + ")";
+    }
+
+    private static Path noteIn(ClusterFolder folder) {
+        return folder.path().resolve(ClusterFolder.CREDENTIALS).resolve(NOTE);
+    }
+}

@@ -1,0 +1,28 @@
+# The payout log
+
+**The problem.** A restored venue and the old one could both pay. 0.6.0 had the new venue find every rival and post a notice in its archive, and a venue that heard nothing went on paying.
+Four rounds of patches each left another way to miss a rival; the last was two network file systems with one name. A restore also undid withdrawals that had been paid, and nothing knew which.
+
+| Option | Why not |
+|---|---|
+| More marks and notices | Silence still means "go on" |
+| A payout lease from a witness | It trusts clocks, clones share it, and the restored venue never learns what was paid |
+| Only a token that custody enforces | Custody's code cannot be tested here, and the undone payouts stay unknown |
+| **A log of conditional writes, and an epoch for custody** | Chosen. It costs each withdrawal one shared write and a second commit |
+
+[The manual](../docs/payouts.md) has the design. These choices were made while building it:
+
+- **Funds logs each record that it reads, whole.** Followers then apply the same function to the same bytes. With several partitions, each logs the others' payouts too.
+- **"The log lacks it" needs no index.** Every withdrawal in the funds log is behind the cursor or in the queue, so a payout that is read and is not in the queue was undone.
+- **The freeze is not the operator's list of frozen accounts.** That list travels whole with the venue, and a restore can undo payouts of any number of accounts.
+- **A rebooked payout is remembered by its batch and row,** and does not advance the batch. A retry passes over it, and decides the batch's lost deposits and later rows as usual.
+- **Readers of the ledger wait by a transfer's count, not by stamp.** A leader does not know a batch's stamp when it decides, and both halves of a split keep the queue.
+- **A restore activates the latest rules,** since only this release runs in the new folder, and the claim needs them.
+
+## What was wrong at first
+
+The design had a restored log's unrecorded withdrawals recorded after its claim. The model found a double payment in 20 steps: the old venue debits, and loses the race to a claim; custody's retry is paid by the new venue under
+another id; then the old log is restored, claims, and records its own. A log that reads a foreign payout from an account with an unrecorded withdrawal now pays nothing more (`KEEPS_UNRECORDED`).
+Crediting that withdrawal back would let it go on, but needs a new kind of ledger record, and readers that skip the first.
+
+A switch that let a venue pay with no claim gave no counterexample. The conditional write alone keeps two venues from paying the same money; the claim is what makes one of them stop.

@@ -1,0 +1,62 @@
+package kestrel.funds.payouts;
+
+import java.util.ArrayDeque;
+import kestrel.funds.Caller;
+import kestrel.funds.Outbox;
+import kestrel.funds.Waiters;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.Reply;
+
+/** Holds each answer about a withdrawal until the witness has every withdrawal that came before the answer. */
+public final class HeldAnswers {
+    /** A standby may hold the witness's records up for hours. The oldest answers are then dropped, whose callers have long given up. */
+    private static final int MAX_HELD = 16_384;
+
+    private record Held(Caller caller, Reply.Transferred answer, long transferCount, long deadline) {}
+
+    private final PayoutState payouts;
+    private final PayoutRecorder recorder;
+    private final Outbox outbox;
+    private final Waiters waiters;
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+    public HeldAnswers(PayoutState payouts, PayoutRecorder recorder, Outbox outbox, Waiters waiters) {
+        this.payouts = payouts;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.waiters = waiters;
+    }
+
+    public void send(Caller caller, Reply.Transferred answer) {
+        if (payouts.recordedCount() == payouts.transferCount()) {
+            outbox.replyLasting(caller, answer);
+            return;
+        }
+        if (held.isEmpty()) {
+            waiters.add(this::release);
+        } else if (held.size() == MAX_HELD) {
+            held.removeFirst();
+        }
+        held.add(new Held(caller, answer, payouts.transferCount(), waiters.deadline()));
+    }
+
+    private boolean release() {
+        Reason obstacle = recorder.againstRecording();
+        while (!held.isEmpty() && waiters.spend(1)) {
+            Held first = held.getFirst();
+            if (first.transferCount <= payouts.recordedCount()) {
+                outbox.replyLasting(first.caller, first.answer);
+            } else if (obstacle != null && waiters.hasPassed(first.deadline)) {
+                // Clients take these two to mean that the outcome is not known.
+                outbox.fail(
+                        first.caller,
+                        first.answer.callId(),
+                        obstacle == Reason.SUPERSEDED ? obstacle : Reason.WITNESS_AWAY);
+            } else {
+                break;
+            }
+            held.removeFirst();
+        }
+        return held.isEmpty();
+    }
+}

@@ -1,0 +1,123 @@
+package kestrel.funds.payouts;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.Payout;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payouts that the witness has and this log lacks. Until one is booked, its account is frozen and its reference reserved.
+ * Afterwards its row is remembered for good, so that a retry of its batch does not pay it again.
+ */
+public final class OwedPayouts {
+    private static final int CONTENTS = 0;
+    private static final int ACCOUNT = 0;
+
+    /** By a serial number, from 1. */
+    private final NavigableMap<Long, Payout> unbooked = new TreeMap<>();
+
+    private final Map<Long, Integer> countsByAccount = new HashMap<>();
+    private final Map<String, Integer> countsByReference = new HashMap<>();
+    private final RecordTable bookedBatches;
+    private final RecordTable bookedRows;
+    private long lastSerial;
+
+    OwedPayouts(Memory memory) {
+        bookedBatches = memory.addedIn(Rulebook.V0_7).newTable(CONTENTS + 1);
+        bookedRows = memory.addedIn(Rulebook.V0_7).newTable(ACCOUNT + 1);
+    }
+
+    public boolean freezes(long account) {
+        return !unbooked.isEmpty() && countsByAccount.containsKey(account);
+    }
+
+    public boolean reserves(String reference) {
+        return countsByReference.containsKey(reference);
+    }
+
+    /** Whether payouts were booked under this reference, from a batch with other contents. */
+    public boolean contradicts(Digest reference, Digest contents) {
+        int slot = bookedBatches.find(reference.high(), reference.low());
+        return slot != NONE && bookedBatches.get(slot, CONTENTS) != contents.high();
+    }
+
+    public boolean isBooked(Digest reference, long row, long account) {
+        int slot = bookedRows.find(reference.high(), reference.low() + row);
+        return slot != NONE && bookedRows.get(slot, ACCOUNT) == account;
+    }
+
+    /** Null after the last. */
+    Map.@Nullable Entry<Long, Payout> firstFrom(long serial) {
+        return unbooked.ceilingEntry(serial);
+    }
+
+    void add(Payout payout) {
+        put(++lastSerial, payout);
+    }
+
+    public Payout book(long serial) {
+        Payout payout = remove(serial);
+        Digest reference = Digest.of(payout.source().reference());
+        bookedBatches.set(
+                bookedBatches.findOrInsert(reference.high(), reference.low()),
+                CONTENTS,
+                payout.source().contents().high());
+        bookedRows.set(
+                bookedRows.findOrInsert(reference.high(), reference.low() + payout.row()), ACCOUNT, payout.account());
+        return payout;
+    }
+
+    public void keepOnly(LongPredicate accounts) {
+        unbooked.entrySet().stream()
+                .filter(entry -> !accounts.test(entry.getValue().account()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::remove);
+    }
+
+    boolean wasNeverUsed() {
+        return lastSerial == 0;
+    }
+
+    void save(Encoder out) {
+        Payout.writeAll(unbooked.values(), out.varint(lastSerial));
+        unbooked.keySet().forEach(out::varint);
+    }
+
+    void load(Decoder in) {
+        lastSerial = in.varint();
+        Payout.readAll(in).forEach(payout -> put(in.varint(), payout));
+    }
+
+    private void put(long serial, Payout payout) {
+        unbooked.put(serial, payout);
+        count(payout, 1);
+    }
+
+    private Payout remove(long serial) {
+        Payout payout = Objects.requireNonNull(unbooked.remove(serial));
+        count(payout, -1);
+        return payout;
+    }
+
+    private void count(Payout payout, int change) {
+        countsByAccount.merge(payout.account(), change, OwedPayouts::sumOrNone);
+        countsByReference.merge(payout.source().reference(), change, OwedPayouts::sumOrNone);
+    }
+
+    private static @Nullable Integer sumOrNone(int count, int change) {
+        return count + change == 0 ? null : count + change;
+    }
+}

@@ -1,0 +1,196 @@
+package kestrel.funds.payouts;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import kestrel.funds.FundsState;
+import kestrel.funds.Recorder;
+import kestrel.funds.Waiters;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
+import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.PayoutRecord.Paid;
+import kestrel.protocol.payout.PayoutWitness;
+import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.state.LeaderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a leader up with the payout log. It appends the partition's withdrawals, logs every record that it reads, and has the venue
+ * follow the last claim. Safety rests on the appends alone: the reads in between only make a superseded venue halt sooner.
+ */
+public final class PayoutRecorder {
+    private static final int MAX_UNRECORDED = 16_384;
+    private static final int MAX_RECORD_BYTES = 128 * 1024;
+    private static final long POLL_GAP_NANOS = 1_000_000_000;
+    private static final long RETRY_NANOS = 200_000_000;
+
+    private record Running(WitnessErrand errand, @Nullable Consumer<Report> listener) {}
+
+    private final FundsState state;
+    private final PayoutState payouts;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final Waiters waiters;
+    private final Consumer<Venue> configure;
+    private @Nullable Running running;
+    private @Nullable Running wanted;
+    private long firstHash;
+
+    // Of this leadership, and of the log with that first hash.
+    private boolean hasReachedEnd;
+    private boolean isAtEnd;
+    private String trouble = "";
+    private long readAt;
+
+    public PayoutRecorder(
+            FundsState state, LeaderContext context, Recorder recorder, Waiters waiters, Consumer<Venue> configure) {
+        this.state = state;
+        payouts = state.payouts;
+        this.context = context;
+        this.recorder = recorder;
+        this.waiters = waiters;
+        this.configure = configure;
+    }
+
+    /** Why no withdrawal may be decided now, or null. {@link Reason#RESULTS_PENDING} is worth a short wait. */
+    public @Nullable Reason againstWithdrawal() {
+        if (!venue().witness().exists()) {
+            return !needsWitness()
+                    ? null
+                    : venue().owesFence()
+                            ? Reason.VENUE_HALTED
+                            : state.rules.recordPayouts() ? Reason.NO_WITNESS : null;
+        }
+        Reason obstacle = againstRecording();
+        // A venue whose disks have all gone back in time finds that out from the witness, before it uses an id again.
+        boolean waits = !hasReachedEnd
+                || !state.rules.recordPayouts()
+                || firstHash != venue().witness().firstHash()
+                || payouts.lacksClaim()
+                || payouts.unrecorded().size() >= MAX_UNRECORDED;
+        return obstacle != null ? obstacle : waits ? Reason.RESULTS_PENDING : null;
+    }
+
+    /** Why the withdrawals that wait for the witness will not be recorded soon, or null. */
+    public @Nullable Reason againstRecording() {
+        if (isSuperseded()) {
+            return Reason.SUPERSEDED;
+        }
+        return venue().owesFence() ? Reason.VENUE_HALTED : trouble.isEmpty() ? null : Reason.WITNESS_AWAY;
+    }
+
+    /** Whether a venue that this one does not descend from has the payout log. */
+    public boolean isSuperseded() {
+        return payouts.isContradicted()
+                || (payouts.lacksClaim()
+                        && payouts.lastClaim().epoch() > venue().witness().epoch());
+    }
+
+    /** Runs after the turn's decisions, so that their withdrawals share one record. */
+    public void work() {
+        Venue venue = state.venue();
+        if (venue == null || running != null) {
+            return;
+        }
+        if (firstHash != venue.witness().firstHash()) {
+            firstHash = venue.witness().firstHash();
+            hasReachedEnd = false;
+            isAtEnd = false;
+            trouble = "";
+        }
+        Running next = wanted != null ? wanted : ownErrand(venue);
+        wanted = null;
+        if (next != null) {
+            running = next;
+            context.askWitness(next.errand);
+        }
+    }
+
+    public void onReport(Report report) {
+        Running ended = Objects.requireNonNull(running);
+        running = null;
+        boolean isOfVenuesLog = ended.errand.from().equals(payouts.cursor());
+        if (isOfVenuesLog && report.trouble().isEmpty()) {
+            for (PayoutRecord record : report.records()) {
+                if (!payouts.isContradicted()) {
+                    recorder.readPayouts(record);
+                }
+            }
+            isAtEnd = report.isAtEnd();
+            hasReachedEnd |= isAtEnd;
+            trouble = "";
+            readAt = waiters.now() + POLL_GAP_NANOS;
+            followLastClaim();
+        } else if (isOfVenuesLog && ended.listener == null) {
+            trouble = report.trouble();
+            readAt = waiters.now() + RETRY_NANOS;
+        }
+        if (ended.listener != null) {
+            ended.listener.accept(report);
+        }
+        waiters.wake();
+    }
+
+    boolean needsWitness() {
+        return context.needsWitness() && !venue().witness().drill();
+    }
+
+    /** Whether the last read found no further record. */
+    boolean isAtEnd() {
+        return isAtEnd && firstHash == venue().witness().firstHash();
+    }
+
+    /** Why the witness cannot be used, or an empty text. */
+    String trouble() {
+        return firstHash == venue().witness().firstHash() ? trouble : "";
+    }
+
+    /** Has an operator's errand run next, unless one is under way already. */
+    void send(WitnessErrand errand, Consumer<Report> listener) {
+        if (running == null || running.listener == null) {
+            wanted = new Running(errand, listener);
+        }
+    }
+
+    private @Nullable Running ownErrand(Venue venue) {
+        if (!venue.witness().exists() || payouts.isContradicted() || (!trouble.isEmpty() && waiters.now() < readAt)) {
+            return null;
+        }
+        if (isAtEnd && !payouts.lacksClaim() && !payouts.unrecorded().isEmpty()) {
+            int count = Payout.writeAll(payouts.unrecorded(), MAX_RECORD_BYTES, new Encoder());
+            Paid paid = new Paid(
+                    venue.listing().history(),
+                    payouts.unrecorded().stream().limit(count).toList());
+            return new Running(new WitnessErrand(payouts.cursor(), paid), null);
+        }
+        // The first partition has claimed, and this one's orders wait until it has read that far.
+        boolean isBehindClaim = payouts.lastClaim().epoch() < venue.witness().epoch();
+        return !isAtEnd || isBehindClaim || waiters.now() >= readAt
+                ? new Running(new WitnessErrand(payouts.cursor(), null), null)
+                : null;
+    }
+
+    private void followLastClaim() {
+        if (state.partition != 0 || !(isAtEnd || payouts.isContradicted())) {
+            return;
+        }
+        Venue venue = venue();
+        boolean holds = !payouts.lacksClaim();
+        PayoutWitness witness = venue.witness()
+                .at(
+                        payouts.cursor().place(),
+                        holds ? payouts.lastClaim().epoch() : venue.witness().epoch());
+        if (venue.owesFence() == holds || !witness.equals(venue.witness())) {
+            Venue next = venue.withWitness(witness).owingFence(!holds);
+            configure.accept((holds ? next : new SetHalted(true).applyTo(next)).nextVersion());
+        }
+    }
+
+    private Venue venue() {
+        return Objects.requireNonNull(state.venue());
+    }
+}

@@ -1,0 +1,181 @@
+package kestrel.funds.payouts;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.History;
+import kestrel.protocol.TransferId;
+import kestrel.protocol.Venue;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutCursor;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.PayoutRecord.Claim;
+import kestrel.protocol.payout.PayoutRecord.Moved;
+import kestrel.protocol.payout.PayoutRecord.Paid;
+import kestrel.protocol.payout.PayoutWitness;
+import kestrel.state.Invariant;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's replicated knowledge of the payout log.
+ *
+ * <p>Each withdrawal in the funds log is either in a record up to the cursor, or in {@link #unrecorded}. So a payout that is
+ * read and is not in that queue is one that the funds log lacks. verify/model/payouts.pml has the rules.
+ */
+public final class PayoutState {
+    private static final Claim NO_CLAIM = new Claim(History.UNKNOWN, 0);
+
+    public final OwedPayouts owed;
+
+    /** Oldest first. Both halves of a split keep all of them, and whichever is first records them. */
+    private final LinkedHashMap<TransferId, Payout> unrecorded = new LinkedHashMap<>();
+
+    private PayoutCursor cursor = PayoutCursor.NONE;
+    private Claim lastClaim = NO_CLAIM;
+    private boolean isContradicted;
+    private long transferCount;
+
+    // From the venue.
+    private long history;
+    private boolean hasWitness;
+
+    public PayoutState(Memory memory) {
+        owed = new OwedPayouts(memory);
+    }
+
+    /** Whether another history has paid, or may yet pay, what this partition has not read of. */
+    public boolean lacksClaim() {
+        return hasWitness && (isContradicted || lastClaim.history() != history);
+    }
+
+    public TransferId nextId(int partition) {
+        return new TransferId(history, partition, transferCount + 1);
+    }
+
+    public long transferCount() {
+        return transferCount;
+    }
+
+    /** See {@link kestrel.state.Leadership#recordedCount}. */
+    public long recordedCount() {
+        return unrecorded.isEmpty()
+                ? transferCount
+                : unrecorded.firstEntry().getKey().count() - 1;
+    }
+
+    PayoutCursor cursor() {
+        return cursor;
+    }
+
+    Claim lastClaim() {
+        return lastClaim;
+    }
+
+    /**
+     * Whether the next record has a payout that this log cannot take in: one that a clone made under the same history, or one from
+     * an account that has a withdrawal here which was never recorded. To record that now could pay the same money twice.
+     */
+    boolean isContradicted() {
+        return isContradicted;
+    }
+
+    Collection<Payout> unrecorded() {
+        return unrecorded.values();
+    }
+
+    public void countTransfer() {
+        transferCount++;
+    }
+
+    public void enqueue(Payout payout) {
+        unrecorded.put(payout.id(), payout);
+    }
+
+    /** Changes nothing that is saved, as a load must. */
+    public void setVenue(Venue venue) {
+        history = venue.listing().history();
+        hasWitness = venue.witness().exists();
+    }
+
+    public void follow(@Nullable Venue before, Venue next) {
+        PayoutWitness witness = next.witness();
+        if (before != null && before.listing().history() != next.listing().history()) {
+            isContradicted = false;
+        }
+        if (witness.firstHash() == (before == null ? 0 : before.witness().firstHash())) {
+            return;
+        }
+        cursor = new PayoutCursor(witness.firstPlace(), 0, witness.firstHash());
+        isContradicted = false;
+        // A venue that is open has just made the first claim itself, and its orders need not wait until it has read
+        // that.
+        lastClaim = witness.exists() && !(before == null ? next : before).owesFence()
+                ? new Claim(next.listing().history(), witness.epoch())
+                : NO_CLAIM;
+        if (!witness.exists()) {
+            unrecorded.clear();
+            owed.keepOnly(_ -> false);
+        }
+    }
+
+    /** Takes the record after the cursor. {@code onOwed} hears the account of each payout that the funds log lacks. */
+    public void read(PayoutRecord record, LongPredicate owns, LongConsumer onOwed) {
+        Invariant.check(!isContradicted && cursor.isFollowedBy(record), "the payout log is read in order");
+        switch (record.content()) {
+            case Claim claim -> lastClaim = claim;
+            case Moved _ -> {}
+            case Paid(long payer, List<Payout> payouts) -> {
+                List<Payout> lacked = payouts.stream()
+                        .filter(payout -> owns.test(payout.account()) && !payout.equals(unrecorded.get(payout.id())))
+                        .toList();
+                if (!lacked.isEmpty() && (payer == history || sharesAccountWithUnrecorded(lacked, payouts))) {
+                    isContradicted = true;
+                    return;
+                }
+                payouts.forEach(payout -> unrecorded.remove(payout.id(), payout));
+                lacked.forEach(payout -> {
+                    owed.add(payout);
+                    onOwed.accept(payout.account());
+                });
+            }
+        }
+        cursor = cursor.after(record);
+    }
+
+    private boolean sharesAccountWithUnrecorded(List<Payout> lacked, List<Payout> recorded) {
+        Set<Long> accounts = lacked.stream().map(Payout::account).collect(Collectors.toSet());
+        Set<Payout> leaving = new HashSet<>(recorded);
+        return unrecorded.values().stream()
+                .anyMatch(payout -> accounts.contains(payout.account()) && !leaving.contains(payout));
+    }
+
+    /** Writes nothing until there is something to say, so that release 0.6.0 can read the snapshots until then. */
+    public void save(Encoder out) {
+        if (transferCount == 0 && cursor.equals(PayoutCursor.NONE) && owed.wasNeverUsed()) {
+            return;
+        }
+        cursor.write(out.varint(transferCount));
+        out.signed(lastClaim.history()).varint(lastClaim.epoch()).flag(isContradicted);
+        Payout.writeAll(unrecorded.values(), out);
+        owed.save(out);
+    }
+
+    public void load(Decoder in) {
+        if (in.hasRemaining()) {
+            transferCount = in.varint();
+            cursor = PayoutCursor.read(in);
+            lastClaim = new Claim(in.signed(), in.varint());
+            isContradicted = in.flag();
+            Payout.readAll(in).forEach(this::enqueue);
+            owed.load(in);
+        }
+    }
+}

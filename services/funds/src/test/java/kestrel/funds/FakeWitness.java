@@ -1,0 +1,51 @@
+package kestrel.funds;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import kestrel.protocol.payout.Payout;
+import kestrel.protocol.payout.PayoutCursor;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessErrand.Report;
+
+/** Payout logs in memory, which several venues may share. An append succeeds only right behind the errand's cursor. */
+final class FakeWitness {
+    boolean away;
+    boolean hangs;
+
+    private final Map<String, TreeMap<Long, PayoutRecord>> places = new HashMap<>();
+
+    Report run(WitnessErrand errand) {
+        if (away) {
+            return Report.failed("no mount");
+        }
+        PayoutCursor cursor = errand.from();
+        List<PayoutRecord> records = new ArrayList<>();
+        for (PayoutRecord next;
+                (next = log(cursor.place()).get(cursor.number() + 1)) != null;
+                cursor = cursor.after(next)) {
+            records.add(next);
+        }
+        if (errand.append() != null && records.isEmpty()) {
+            PayoutRecord appended = cursor.next(errand.append());
+            log(cursor.place()).put(appended.number(), appended);
+            records.add(appended);
+        }
+        return new Report(records, true, "");
+    }
+
+    List<Payout> payouts(String place) {
+        return log(place).values().stream()
+                .flatMap(record ->
+                        record.content() instanceof PayoutRecord.Paid paid ? paid.payouts().stream() : Stream.empty())
+                .toList();
+    }
+
+    private TreeMap<Long, PayoutRecord> log(String place) {
+        return places.computeIfAbsent(place, _ -> new TreeMap<>());
+    }
+}

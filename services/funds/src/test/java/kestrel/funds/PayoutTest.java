@@ -1,0 +1,286 @@
+package kestrel.funds;
+
+import static kestrel.funds.FakeVenue.BTC_USD;
+import static kestrel.funds.FakeVenue.USD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import kestrel.protocol.History;
+import kestrel.protocol.Listing;
+import kestrel.protocol.PairState;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Venue;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.ClaimWitness;
+import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetHalted;
+import kestrel.protocol.operate.SetPairState;
+import kestrel.protocol.operate.SetWitness;
+import kestrel.protocol.payout.Payout;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Venues that share a witness. Each begins with the same story, so a second one is what a backup of that time would restore. */
+class PayoutTest {
+    private static final long ANN = Story.ANN;
+    private static final String PLACE = "/witness";
+    private static final Row OUT = new Row(ANN, USD, -600);
+
+    private final FakeWitness witness = new FakeWitness();
+    private final List<Site> sites = new ArrayList<>();
+
+    private final class Site extends Story {
+        private long operations;
+
+        Site() {
+            super(Limits.DEFAULT);
+            group.needsWitness = true;
+            group.witness = witness;
+            sites.add(this);
+        }
+
+        Site witnessed() {
+            assertThat(operate(new SetWitness(PLACE, 0))).isEmpty();
+            return this;
+        }
+
+        Site restoredAs(long history) {
+            Venue last = current();
+            Listing next = last.listing().with(last.listing().standing().with(new History(history, 0)));
+            group.leadership.configure(new SetHalted(true)
+                    .applyTo(last.withListing(next))
+                    .owingFence(true)
+                    .nextVersion());
+            venue.seal(0);
+            failOver();
+            return this;
+        }
+
+        Venue current() {
+            return Objects.requireNonNull(group.machine().venue());
+        }
+
+        /** Asks again while it is put off, as a client does. Returns why it was declined, or an empty text. */
+        String operate(Operation operation) {
+            Call call = new Call.Operate(1, ++operations, operation);
+            return Stream.generate(() -> client.ask(call))
+                    .limit(5)
+                    .flatMap(reply ->
+                            reply instanceof Reply.Decided decided ? Stream.of(decided.whyDeclined()) : Stream.empty())
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        /** The answer once every wait is over. */
+        Reply pay(String reference, Row... rows) {
+            client.replies.clear();
+            client.call(new Call.Transfers(1, reference, "hash", 0, List.of(rows)));
+            venue.run();
+            venue.outlastWaits();
+            assertThat(client.replies).hasSize(1);
+            return client.replies.removeFirst();
+        }
+
+        Reply.Unbooked rebook() {
+            return (Reply.Unbooked) client.ask(new Call.Rebook(1, true, 0));
+        }
+
+        long dollars() {
+            return venue.balance(ANN, USD).available();
+        }
+    }
+
+    @AfterEach
+    void allEndConsistent() {
+        sites.forEach(Story::endsConsistent);
+    }
+
+    @Test
+    void aRealVenuePaysNothingUntilItHasAWitness() {
+        Site site = new Site();
+        assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.NO_WITNESS));
+
+        assertThat(site.witnessed().pay("w", OUT)).isEqualTo(done(1, 0, 1));
+        assertThat(witness.payouts(PLACE))
+                .singleElement()
+                .extracting(
+                        payout -> payout.id().toString(),
+                        Payout::account,
+                        Payout::units,
+                        payout -> payout.source().reference())
+                .containsExactly("transfer-0-0-4", ANN, 600L, "w");
+    }
+
+    @Test
+    void aWithdrawalIsConfirmedOnlyOnceItIsRecordedAlsoByTheNextLeader() {
+        Site site = new Site().witnessed();
+        Call call = new Call.Transfers(1, "w", "hash", 0, List.of(OUT));
+        site.venue.run();
+        witness.hangs = true;
+        site.client.call(call);
+        site.venue.outlastWaits();
+        site.group.failOver();
+        site.client.call(call);
+        site.venue.outlastWaits();
+        assertThat(site.dollars()).isEqualTo(400);
+        assertThat(site.client.replies).isEmpty();
+        assertThat(site.group.leadership.recordedCount()).isEqualTo(3);
+
+        witness.hangs = false;
+        site.venue.run();
+        assertThat(site.client.replies).containsExactly(done(1, 1, 1));
+        assertThat(witness.payouts(PLACE)).hasSize(1);
+    }
+
+    @Test
+    void aWitnessThatIsAwayStopsOnlyWithdrawals() {
+        Site site = new Site().witnessed();
+        witness.away = true;
+        site.passMillis(1100);
+
+        assertThat(site.pay("w", OUT)).isEqualTo(refused(Reason.WITNESS_AWAY));
+        assertThat(site.pay("d", new Row(ANN, USD, 1))).isEqualTo(done(1, 0, 1));
+        assertThat(site.answers(Story.buy(1, BTC_USD, 1, 1))).containsExactly("locked 1");
+        witness.away = false;
+        assertThat(site.pay("w", OUT)).isEqualTo(done(1, 0, 1));
+    }
+
+    @Test
+    void onceARestoredVenueHasOpenedTheOldOneConfirmsNothingAndHalts() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.pay("w", OUT)).isEqualTo(refused(Reason.VENUE_HALTED));
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+
+        assertThat(old.pay("old", OUT)).isEqualTo(refused(Reason.SUPERSEDED));
+        assertThat(old.current().listing().isHalted()).isTrue();
+        assertThat(old.current().witness().epoch()).isEqualTo(1);
+        assertThat(old.operate(new SetPairState(BTC_USD, PairState.OPEN))).contains("--supersede 7");
+        assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 0, 2));
+        assertThat(witness.payouts(PLACE))
+                .map(payout -> payout.source().reference())
+                .containsExactly("w");
+    }
+
+    @Test
+    void aPayoutThatARestoreUndidIsBookedOnceInAnyOrderWithTheDepositThatFundedIt() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        Row[] batch = {new Row(ANN, USD, -100), new Row(ANN, USD, -5000)};
+        old.pay("in", new Row(ANN, USD, 5000));
+        assertThat(old.pay("out", batch)).isEqualTo(done(2, 0, 1));
+
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(restored.pay("out", batch)).isEqualTo(refused(Reason.AWAITS_REBOOKING));
+        Reply.Unbooked first = restored.rebook();
+        assertThat(first.booked()).isEqualTo(1);
+        assertThat(first.left()).containsExactly(witness.payouts(PLACE).getLast());
+        assertThat(first.available()).containsExactly(900L);
+        restored.failOver();
+        assertThat(restored.answers(Story.buy(1, BTC_USD, 1, 1))).containsExactly("account_frozen");
+        assertThat(restored.pay("out", batch)).isEqualTo(refused(Reason.AWAITS_REBOOKING));
+
+        restored.pay("in", new Row(ANN, USD, 5000));
+        assertThat(restored.rebook().left()).isEmpty();
+        assertThat(restored.client.ask(new Call.Transfers(1, "out", "other", 0, List.of(OUT))))
+                .isEqualTo(refused(Reason.BATCH_MISMATCH));
+        assertThat(restored.pay("out", batch)).isEqualTo(done(2, 2, 2));
+        assertThat(restored.dollars()).isEqualTo(old.dollars());
+        assertThat(restored.answers(Story.buy(2, BTC_USD, 1, 1))).containsExactly("locked 1");
+        assertThat(witness.payouts(PLACE)).hasSize(2);
+    }
+
+    @Test
+    void aSecondRestorePassesTheFirstOnlyIfItNamesIt() {
+        Site first = new Site().witnessed();
+        Site second = new Site().witnessed().restoredAs(8);
+        assertThat(first.restoredAs(7).operate(new SetHalted(false))).isEmpty();
+        first.pay("w", OUT);
+
+        assertThat(second.operate(new SetHalted(false))).contains("--supersede 7");
+        assertThat(second.operate(new ClaimWitness(6))).contains("--supersede 7");
+        assertThat(second.operate(new ClaimWitness(7))).isEmpty();
+        assertThat(second.current().witness().epoch()).isEqualTo(3);
+        assertThat(second.rebook().booked()).isEqualTo(1);
+        assertThat(first.pay("more", new Row(ANN, USD, -1))).isEqualTo(refused(Reason.SUPERSEDED));
+    }
+
+    @Test
+    void aWithdrawalThatLostTheRaceIsNeverRecordedOnceItsRetryHasBeenPaidElsewhere() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(old.pay("w", OUT)).isEqualTo(refused(Reason.SUPERSEDED));
+        assertThat(old.dollars()).isEqualTo(400);
+        assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 0, 2));
+
+        assertThat(old.restoredAs(8).operate(new ClaimWitness(7))).contains("contradicts");
+        old.passMillis(1100);
+        assertThat(witness.payouts(PLACE)).hasSize(1);
+    }
+
+    @Test
+    void ofTwoClonesOnlyOnePays() {
+        Site one = new Site().witnessed();
+        Site clone = new Site().witnessed();
+
+        assertThat(one.pay("a", OUT)).isEqualTo(done(1, 0, 1));
+        assertThat(clone.pay("b", OUT)).isEqualTo(refused(Reason.SUPERSEDED));
+        assertThat(clone.operate(new SetHalted(false))).contains("contradicts");
+        assertThat(witness.payouts(PLACE)).hasSize(1);
+    }
+
+    @Test
+    void aBackupFromBeforeAMoveFollowsIt() {
+        Site old = new Site().witnessed();
+        Site restored = new Site().witnessed().restoredAs(7);
+        assertThat(old.operate(new SetWitness("/other", 0))).isEmpty();
+        old.pay("w", OUT);
+        assertThat(witness.payouts("/other")).hasSize(1);
+
+        assertThat(restored.operate(new ClaimWitness(History.UNKNOWN))).isEmpty();
+        assertThat(restored.rebook().booked()).isEqualTo(1);
+        assertThat(restored.current().witness().place()).isEqualTo("/other");
+    }
+
+    @Test
+    void withNoWitnessInReachARestoredVenueOpensOnlyByForceAndWithAHigherEpoch() {
+        Site restored = new Site().witnessed();
+        witness.away = true;
+        restored.restoredAs(7);
+        assertThat(restored.operate(new SetHalted(false))).contains("no mount");
+        witness.away = false;
+
+        assertThat(restored.operate(new SetWitness("/new", 0))).contains("--force");
+        assertThat(restored.operate(new SetWitness("/new", 1))).contains("must be above 1");
+        assertThat(restored.operate(new SetWitness(PLACE, 5))).contains("name an empty place");
+        assertThat(restored.operate(new SetWitness("/new", 5))).isEmpty();
+        assertThat(restored.operate(new SetHalted(false))).isEmpty();
+        assertThat(restored.pay("w", OUT)).isEqualTo(done(1, 0, 5));
+    }
+
+    @Test
+    void aBackupFromBeforeTheWitnessIsToldOfItAndLearnsWhatWasPaid() {
+        Site restored = new Site().restoredAs(7);
+        assertThat(restored.operate(new SetHalted(false))).contains("knows of no witness");
+        assertThat(restored.operate(new SetWitness(PLACE, 0))).contains("holds no payout log");
+        new Site().witnessed().pay("w", OUT);
+
+        assertThat(restored.witnessed().operate(new ClaimWitness(History.FIRST)))
+                .isEmpty();
+        assertThat(restored.rebook().booked()).isEqualTo(1);
+    }
+
+    private static Reply refused(Reason reason) {
+        return new Reply.Failed(1, reason);
+    }
+
+    private static Reply done(int rows, int repeated, long epoch) {
+        return new Reply.Transferred(1, rows, repeated, List.of(), epoch, false);
+    }
+}

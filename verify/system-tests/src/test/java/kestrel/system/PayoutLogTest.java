@@ -1,0 +1,162 @@
+package kestrel.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.ClusterPlan;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Venues of real processes that share a witness, and the example custody program that pays for them. */
+@Timeout(900)
+class PayoutLogTest {
+    @TempDir
+    Path files = Path.of("");
+
+    private record Run(int status, String said) {}
+
+    @Test
+    @Tag("external")
+    void custodyPaysEachWithdrawalOnceThroughADrillTwoRestoresAndAForcedPromotion()
+            throws IOException, InterruptedException {
+        try (TestCluster old = new TestCluster(files.resolve("old"), "--witness=" + files.resolve("witness"))) {
+            old.upAndFund();
+            old.succeed("key issue custody --access=read --accounts=all", "--out=" + files.resolve("custody.toml"));
+            withdraw(old, "kept").output();
+            old.succeed("backup", "--to=" + files.resolve("backup"));
+            withdraw(old, "undone").output();
+            assertThat(paidBy(old)).containsExactly("kept", "undone");
+            withdraw(old, "unseen").output();
+
+            try (TestCluster drill = restore("drill", files.resolve("backup"), "--drill")) {
+                drill.succeed("venue open");
+                withdraw(drill, "rehearsed").output();
+                assertThat(drill.succeed("status")).contains("drill");
+                assertThat(drill.succeed("venue show")).contains(",drill,");
+                assertThat(custody(drill).status).isOne();
+            }
+            try (TestCluster beside = restore("beside", files.resolve("backup"), "--no-archive")) {
+                beside.succeed("venue open");
+                assertThat(withdraw(old, "twice").err()).contains("superseded");
+                assertThat(withdraw(beside, "undone").err()).contains("awaits_rebooking");
+                assertThat(beside.succeed("venue unbooked")).contains(",undone,0", ",unseen,0");
+                beside.succeed("venue rebook");
+                assertThat(withdraw(beside, "undone").output()).contains("an earlier run had decided 1");
+                beside.succeed("backup");
+                withdraw(beside, "twice").output();
+                assertThat(paidBy(beside)).containsExactly("unseen", "twice");
+                assertThat(custody(old).said).contains("superseded");
+                old.handle.processes().killAllForGood();
+
+                beside.succeed("down");
+                Path copy = files.resolve("copy");
+                assertThat(new ProcessBuilder(
+                                        "cp", "-a", beside.folder.archiveDir().toString(), copy.toString())
+                                .start()
+                                .waitFor())
+                        .isZero();
+                restoreAndPromote(copy);
+            }
+        }
+    }
+
+    private void restoreAndPromote(Path archive) throws IOException, InterruptedException {
+        try (TestCluster live = restore("live", archive)) {
+            live.succeed("venue rebook");
+            live.succeed("venue open");
+            live.succeed("standby init", "--out=" + files.resolve("standby"), "--witness=" + files.resolve("witness"));
+            try (TestCluster standby = new TestCluster(ClusterFolder.open(files.resolve("standby")))) {
+                standby.succeed("up");
+                TestCluster.await(
+                        () -> standby.succeed("standby status", "--json").contains("\"ready\":true"));
+                withdraw(live, "before").output();
+                assertThat(paidBy(live)).containsExactly("before");
+                withdraw(live, "last").output();
+                live.handle.processes().killAllForGood();
+
+                standby.succeed("standby promote", "--force");
+                standby.succeed("venue open");
+                withdraw(standby, "after").output();
+                assertThat(paidBy(standby)).containsExactly("last", "after");
+                assertThat(standby.succeed("venue show")).contains(",4,");
+                assertThat(standby.succeed("ledger").lines().filter(row -> row.contains(",withdrawal,1,")))
+                        .hasSize(7);
+                standby.succeed("audit");
+            }
+        }
+    }
+
+    @Test
+    void theWitnessThatInitMakesServesOneMachineUntilItIsMoved() throws IOException {
+        Invocation.in(files.resolve("real"), "init", "--shards=2", "--matching=2", "--gateways=1")
+                .output();
+        try (TestCluster real = new TestCluster(ClusterFolder.open(files.resolve("real")))) {
+            real.upAndFund();
+            withdraw(real, "local").output();
+            String[] packed = {"--to=" + files.resolve("packed")};
+            assertThat(real.run("pack 127.0.0.1", packed).err()).contains("venue witness");
+
+            real.succeed("venue witness " + files.resolve("shared"));
+            ClusterFolder.deleteTree(files.resolve("real-witness"));
+            withdraw(real, "shared").output();
+            real.succeed("pack 127.0.0.1", packed);
+
+            ClusterFolder.deleteTree(files.resolve("shared"));
+            assertThat(withdraw(real, "lost").err()).contains("witness_away");
+            real.succeed("venue witness " + files.resolve("new") + " --force --epoch=9");
+            withdraw(real, "lost").output();
+            assertThat(real.succeed("venue show")).contains("open,0,9,");
+        }
+    }
+
+    private Invocation withdraw(TestCluster venue, String reference) throws IOException {
+        Path money = Files.writeString(files.resolve("money.csv"), "account,asset,amount\n1,USD,1\n");
+        return venue.run("withdraw", "--batch=" + reference, "--file=" + money);
+    }
+
+    private TestCluster restore(String name, Path from, String... options) {
+        List<String> all = new ArrayList<>(
+                List.of("--from=" + from, "--keep-keys=custody", "--base-port=" + ClusterPlan.findFreePorts(40)));
+        all.addAll(List.of(options));
+        Invocation.in(files.resolve(name), "restore", all.toArray(String[]::new))
+                .output();
+        TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve(name)));
+        restored.succeed("up");
+        return restored;
+    }
+
+    /** The references that custody pays when it reads this venue. */
+    private List<String> paidBy(TestCluster venue) throws IOException, InterruptedException {
+        Run run = custody(venue);
+        assertThat(run.status).as(run.said).isZero();
+        return run.said
+                .lines()
+                .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+                .toList();
+    }
+
+    private Run custody(TestCluster venue) throws IOException, InterruptedException {
+        String url = venue.folder.url(Objects.requireNonNull(
+                venue.folder.member("gateway-0").endpoints().http()));
+        Process python = new ProcessBuilder(
+                        "/usr/bin/python3",
+                        "../../examples/custody.py",
+                        url,
+                        "--key=" + files.resolve("custody.toml"),
+                        "--books=" + files.resolve("books.db"))
+                .redirectErrorStream(true)
+                .start();
+        String said = new String(python.getInputStream().readAllBytes(), UTF_8);
+        return new Run(python.waitFor(), said);
+    }
+}

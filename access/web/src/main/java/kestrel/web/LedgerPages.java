@@ -15,6 +15,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.Accounts;
+import kestrel.protocol.payout.PayoutWitness;
 
 /** Searches the ledger, however old. These do not pass through funds, so the key's rights are checked here. Safe from any thread. */
 final class LedgerPages {
@@ -72,7 +73,7 @@ final class LedgerPages {
     }
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
-    CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets) {
+    CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets, PayoutWitness witness) {
         Bookmark from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(new Places(Kind.SETTLED), key, () -> ledger.settledPage(search))
@@ -83,14 +84,14 @@ final class LedgerPages {
                                 () -> ledger.currentPage(search))
                         : CompletableFuture.completedFuture(page))
                 .thenApply(page ->
-                        new PostTrade(key, page, from.after(page), secrets.get().signing()));
+                        new PostTrade(key, page, from.after(page), secrets.get().signing(), witness));
     }
 
     /** The same, with only what is settled already. */
-    CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from) {
+    CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from, PayoutWitness witness) {
         return search(new Places(Kind.STREAMED), key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page ->
-                        new PostTrade(key, page, from.after(page), secrets.get().signing()));
+                        new PostTrade(key, page, from.after(page), secrets.get().signing(), witness));
     }
 
     /** A page of the feed of orders. */

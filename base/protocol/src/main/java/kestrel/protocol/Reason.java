@@ -64,6 +64,14 @@ public enum Reason {
     PAIR_DELISTED(false),
     /** The request was made for a tick and lot that its pair no longer has. */
     PAIR_RELISTED(false),
+    /** The venue pays nothing until an operator names its witness. */
+    NO_WITNESS(true),
+    /** The witness does not answer, so no withdrawal can be confirmed. */
+    WITNESS_AWAY(true),
+    /** Another venue has taken the payouts over, or the request names a later epoch than this venue has. */
+    SUPERSEDED(true),
+    /** An earlier history paid under this reference, and an operator has yet to book that here. */
+    AWAITS_REBOOKING(true),
     /** What a client reads for a refusal of a later release. The venue never writes it. These two stay last. */
     OTHER_REFUSAL(true),
     OTHER_REJECTION(false);

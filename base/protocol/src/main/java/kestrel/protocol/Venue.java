@@ -3,6 +3,7 @@ package kestrel.protocol;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
+import kestrel.protocol.payout.PayoutWitness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param frozen accounts, in rising order
  * @param rulebook the active one. Each partition begins it in its next batch
- * @param owesFence whether it was restored, and the old cluster has yet to be ended. It neither opens nor pays until then
+ * @param owesFence whether another history may be the one that pays. The venue neither opens nor pays until it has claimed its witness
  */
 public record Venue(
         long version,
@@ -21,7 +22,8 @@ public record Venue(
         Rulebook rulebook,
         Sites sites,
         boolean owesFence,
-        AccountTerms terms) {
+        AccountTerms terms,
+        PayoutWitness witness) {
     /** No release has stored a venue of version zero, so a zero there announces a block of {@link Extra} fields. */
     private static final int HAS_FIELDS = 0;
 
@@ -34,7 +36,8 @@ public record Venue(
         /** Says that {@link AccountTerms}, which may be too long for a field, end the venue. */
         HAS_TERMS,
         /** See {@link Sites#cut}. */
-        CUT;
+        CUT,
+        WITNESS;
 
         @Override
         public int tag() {
@@ -44,15 +47,25 @@ public record Venue(
 
     /** A new venue. To change one, use the {@code with} methods, which keep the rest. */
     public Venue(long version, Listing listing, List<Key> keys, Placement placement) {
-        this(version, listing, keys, placement, List.of(), Rulebook.LATEST, Sites.FIRST, false, AccountTerms.EMPTY);
+        this(
+                version,
+                listing,
+                keys,
+                placement,
+                List.of(),
+                Rulebook.LATEST,
+                Sites.FIRST,
+                false,
+                AccountTerms.EMPTY,
+                PayoutWitness.NONE);
     }
 
     public Venue nextVersion() {
-        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms);
+        return new Venue(version + 1, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, witness);
     }
 
     public Venue withListing(Listing next) {
-        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, terms);
+        return new Venue(version, next, keys, placement, frozen, rulebook, sites, owesFence, terms, witness);
     }
 
     /** The listing by which funds divides the accounts. It has a new partition a moment before clients are told of it. */
@@ -68,31 +81,35 @@ public record Venue(
     }
 
     public Venue withKeys(List<Key> next) {
-        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms);
+        return new Venue(version, listing, next, placement, frozen, rulebook, sites, owesFence, terms, witness);
     }
 
     public Venue withPlacement(Placement next) {
-        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, terms);
+        return new Venue(version, listing, keys, next, frozen, rulebook, sites, owesFence, terms, witness);
     }
 
     public Venue withFrozen(List<Long> next) {
-        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, terms);
+        return new Venue(version, listing, keys, placement, next, rulebook, sites, owesFence, terms, witness);
     }
 
     public Venue withRulebook(Rulebook next) {
-        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, terms);
+        return new Venue(version, listing, keys, placement, frozen, next, sites, owesFence, terms, witness);
     }
 
     public Venue withSites(Sites next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, next, owesFence, terms, witness);
     }
 
     public Venue owingFence(boolean next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, terms);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, next, terms, witness);
+    }
+
+    public Venue withWitness(PayoutWitness next) {
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, terms, next);
     }
 
     public Venue withTerms(AccountTerms next) {
-        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next);
+        return new Venue(version, listing, keys, placement, frozen, rulebook, sites, owesFence, next, witness);
     }
 
     public @Nullable Key key(String id) {
@@ -113,6 +130,9 @@ public record Venue(
                     new Encoder()
                             .list(sites.cut(), (stamp, to) -> to.i64(stamp))
                             .toArray());
+        }
+        if (!witness.equals(PayoutWitness.NONE)) {
+            extra = extra.with(Extra.WITNESS, witness.write(new Encoder()).toArray());
         }
         if (!extra.isEmpty() || version == HAS_FIELDS) {
             extra.write(out.varint(HAS_FIELDS));
@@ -138,6 +158,7 @@ public record Venue(
         long named = extra.number(Extra.RULEBOOK);
         Rulebook rulebook = named == 0 ? Rulebook.BASE : Rulebook.named(named);
         var _ = extra.known(in, "the venue", Extra.values().length);
+        byte[] witness = extra.bytes(Extra.WITNESS);
         return new Venue(
                 version,
                 Listing.read(in),
@@ -147,7 +168,8 @@ public record Venue(
                 rulebook,
                 readSites(extra),
                 extra.number(Extra.OWES_FENCE) != 0,
-                extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in));
+                extra.number(Extra.HAS_TERMS) == 0 ? AccountTerms.EMPTY : AccountTerms.read(in),
+                witness.length == 0 ? PayoutWitness.NONE : PayoutWitness.read(Decoder.of(witness)));
     }
 
     private static Sites readSites(Fields extra) {

@@ -11,8 +11,8 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.replication.watch.HeapCensus;
-import kestrel.replication.watch.OldCluster;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -28,7 +28,7 @@ final class Decider implements LeaderContext {
 
     private final ReplicatedMachine machine;
     private final HeapCensus heapCensus;
-    private final OldCluster oldCluster;
+    private final boolean needsWitness;
     private final Consumer<Reason> denials;
     private final long diskBudgetBytes;
 
@@ -44,6 +44,7 @@ final class Decider implements LeaderContext {
     private final int lanes;
 
     private long receiptStamp;
+    private @Nullable WitnessErrand witnessErrand;
     /** No batch before this has the latest answer to an absence. */
     private long backStamp;
 
@@ -54,14 +55,14 @@ final class Decider implements LeaderContext {
             int partition,
             AppliedState state,
             HeapCensus heapCensus,
-            OldCluster oldCluster,
+            boolean needsWitness,
             Consumer<Reason> denials,
             long diskBudgetBytes,
             Round first) {
         this.partition = partition;
         machine = state.machine;
         this.heapCensus = heapCensus;
-        this.oldCluster = oldCluster;
+        this.needsWitness = needsWitness;
         this.denials = denials;
         this.diskBudgetBytes = diskBudgetBytes;
 
@@ -87,6 +88,9 @@ final class Decider implements LeaderContext {
         if (round.works && batch.body.isEmpty() && batch.sliceBytes() == 0) {
             leadership.onEmptyBatch();
         }
+        if (round.witnessReport != null) {
+            leadership.onWitness(round.witnessReport);
+        }
         inputs.wrap(round.inputs);
         while (inputs.hasRemaining()) {
             take(inputs.code(INPUTS));
@@ -101,6 +105,11 @@ final class Decider implements LeaderContext {
         if (round.stamp != Round.NO_SEAL) {
             seal();
         }
+        // An append goes with the batch that it rests on.
+        boolean errandLeaves =
+                witnessErrand != null && (witnessErrand.append() == null || round.stamp != Round.NO_SEAL);
+        round.witnessErrand = errandLeaves ? witnessErrand : null;
+        witnessErrand = errandLeaves ? null : witnessErrand;
         round.venue = machine.venue();
         int awaitedBytes = batch.sliceBytes() + replies.size();
         round.openIsAwaited = awaitedBytes > 0 || sealRequested;
@@ -216,8 +225,14 @@ final class Decider implements LeaderContext {
     }
 
     @Override
-    public Optional<String> endOldCluster() {
-        return oldCluster.end();
+    public boolean needsWitness() {
+        return needsWitness;
+    }
+
+    @Override
+    public void askWitness(WitnessErrand errand) {
+        witnessErrand = errand;
+        sealRequested |= errand.append() != null;
     }
 
     @Override
@@ -269,6 +284,7 @@ final class Decider implements LeaderContext {
 
     private void seal() {
         leadership.seal(round.stamp);
+        round.recordedCount = leadership.recordedCount();
         batch.moveTo(round.batch.clear());
         round.replies.clear().raw(replies);
         replies.clear();

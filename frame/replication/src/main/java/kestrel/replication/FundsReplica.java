@@ -12,6 +12,8 @@ import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.ArchiveScope;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.health.Vital;
+import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -29,12 +31,12 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.replication.payout.WitnessCourier;
 import kestrel.replication.site.PromotionNotice;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.watch.Fence;
-import kestrel.replication.watch.OldCluster;
 import kestrel.replication.watch.PinKeeper;
 import kestrel.replication.watch.StopLeases;
 import kestrel.state.Memory;
@@ -47,7 +49,7 @@ public final class FundsReplica extends Replica {
     private final OrderWatch orderWatch;
     private final SplitSteps splitSteps;
     private final PinKeeper pins;
-    private final OldCluster oldCluster;
+    private final WitnessCourier courier;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final VenueEcho drainEcho;
@@ -67,7 +69,6 @@ public final class FundsReplica extends Replica {
             Condition condition,
             Fence fence,
             SiteSpec site,
-            OldCluster oldCluster,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
@@ -81,8 +82,8 @@ public final class FundsReplica extends Replica {
         orderWatch = new OrderWatch(group, leaders);
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
-        this.oldCluster = oldCluster;
-        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps, oldCluster);
+        courier = new WitnessCourier(host.mesh(), site);
+        planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
         newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
         drainEcho = new VenueEcho(partition, leaders);
         SiteSpec.Standby follower = partition == 0 ? site.standby() : null;
@@ -109,6 +110,15 @@ public final class FundsReplica extends Replica {
     @Override
     public boolean leads() {
         return sequencer != null;
+    }
+
+    public void reportPayouts(Vitals out) {
+        Venue led = sequencer == null ? null : sequencer.venue();
+        if (led != null
+                && led.rulebook().includes(Rulebook.V0_7)
+                && (led.witness().exists() || site.needsWitness())) {
+            out.add(Vital.PAYOUT_LOG_REACHED, led.witness().exists() && !courier.isWitnessAway());
+        }
     }
 
     /** The history that its log is in, or {@link History#UNKNOWN} while its state may be from before a restore. */
@@ -164,7 +174,6 @@ public final class FundsReplica extends Replica {
 
     @Override
     void tick(long nowNanos) {
-        oldCluster.step(nowNanos);
         if (promotionNotice != null && standby == null) {
             promotionNotice.step(nowNanos);
         }
@@ -523,7 +532,7 @@ public final class FundsReplica extends Replica {
                 Objects.requireNonNull(log),
                 Objects.requireNonNull(state),
                 census,
-                oldCluster,
+                courier,
                 orderWatch,
                 leaders,
                 clock);

@@ -33,7 +33,6 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
-import kestrel.replication.site.PairNotes;
 import kestrel.replication.site.SiteLease;
 import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteSpec;
@@ -58,8 +57,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
     private static final String MOVED =
             "the venue has moved to another site, so this one confirms nothing more. To make it the new"
-                    + " standby, run kestrel standby init there, with this folder as --out. If it was a restored venue that ended it,"
-                    + " in a rehearsal, see the runbooks";
+                    + " standby, run kestrel standby init there, with this folder as --out. ";
 
     final Group group;
     final Leaders leaders;
@@ -69,7 +67,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     private final Fence fence;
     final SiteSpec site;
     final SiteLease lease;
-    final PairNotes pairNotes;
     final SitePlanner sitePlanner;
     private final Function<Memory, ReplicatedMachine> machines;
     final Census census;
@@ -125,9 +122,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
-        pairNotes = new PairNotes(host, fence.archiveDisk());
         triage = new Triage(group, leaders, consensus, condition);
-        sitePlanner = new SitePlanner(group, lease, pairNotes, triage::lacksGroup);
+        sitePlanner = new SitePlanner(group, lease, triage::lacksGroup);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
         standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
@@ -330,7 +326,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
                     heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
             lease.setHeaps(census.heaps());
             followStopLease();
-            pairNotes.step(leaders.venue(), nowNanos);
+
             if (hasMoved()) {
                 announcer.tellOfMove();
             }

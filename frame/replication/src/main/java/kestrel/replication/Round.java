@@ -6,6 +6,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
+import kestrel.protocol.payout.WitnessErrand;
 import kestrel.state.Heaps;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,8 @@ final class Round {
     @Nullable
     Reason pressure;
 
+    WitnessErrand.@Nullable Report witnessReport;
+
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 
@@ -70,6 +73,10 @@ final class Round {
 
     // What came of it.
     boolean leftWork;
+
+    @Nullable
+    WitnessErrand witnessErrand;
+
     boolean awaitsFeedback;
 
     @Nullable
@@ -86,6 +93,7 @@ final class Round {
     // The batch that it sealed, without its header.
     final Encoder batch = new Encoder(4096);
     final Encoder replies = new Encoder();
+    long recordedCount;
 
     void message(int origin, Decoder message) {
         copy(message, inputs.code(Input.MESSAGE).varint(origin));

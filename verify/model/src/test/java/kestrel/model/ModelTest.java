@@ -117,9 +117,22 @@ class ModelTest {
     }
 
     @Test
+    void noTwoVenuesPayTheSameMoney() throws IOException, InterruptedException {
+        check("payouts", SAFE);
+        check("payouts FIND_TAKEOVER", COUNTEREXAMPLE);
+    }
+
+    @Test
     void theOrderLogGivesEachBatchOnceAndAReadAllThatWasTold() throws IOException, InterruptedException {
         check("order", SAFE);
         check("order FIND_ISOLATION", COUNTEREXAMPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CONFIRMS_UNRECORDED", "OVERWRITES", "APPENDS_UNREAD", "FORGETS_PAYOUTS", "KEEPS_UNRECORDED"})
+    void eachRuleOfThePayoutLogIsNeeded(String without) throws IOException, InterruptedException {
+        check("payouts " + without, COUNTEREXAMPLE);
     }
 
     @ParameterizedTest

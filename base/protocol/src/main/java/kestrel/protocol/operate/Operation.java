@@ -49,7 +49,9 @@ public interface Operation {
         SET_FEE_CLASS(SetFeeClass::read),
         SET_ACCOUNTS(SetAccounts::read),
         DELIST_PAIR(DelistPair::read),
-        RELIST_PAIR(RelistPair::read);
+        RELIST_PAIR(RelistPair::read),
+        SET_WITNESS(SetWitness::read),
+        CLAIM_WITNESS(ClaimWitness::read);
 
         @SuppressWarnings("ImmutableEnumChecker") // A static method has no state.
         private final Function<Decoder, Operation> reader;

@@ -30,7 +30,6 @@ public final class SitePlanner {
 
     private final Group group;
     private final SiteLease lease;
-    private final PairNotes notes;
     private final BooleanSupplier lacksGroup;
     private final List<Proof> proofs = new ArrayList<>();
     private @Nullable Change wanted;
@@ -42,9 +41,8 @@ public final class SitePlanner {
     private long drainEndsAt;
 
     /** @param lacksGroup whether a partition or the order log has no leader */
-    public SitePlanner(Group group, SiteLease lease, PairNotes notes, BooleanSupplier lacksGroup) {
+    public SitePlanner(Group group, SiteLease lease, BooleanSupplier lacksGroup) {
         this.lacksGroup = lacksGroup;
-        this.notes = notes;
         this.group = group;
         this.lease = lease;
     }
@@ -56,7 +54,7 @@ public final class SitePlanner {
         }
         if (venue.owesFence()) {
             return Optional.of(
-                    "the venue was restored, and has not ended its old cluster; run kestrel venue open first");
+                    "the venue has begun a new history, and has not claimed its witness; run kestrel venue open first");
         }
         return isUndivided(venue)
                 ? Optional.empty()
@@ -143,21 +141,10 @@ public final class SitePlanner {
         whyNoStandby(led).ifPresentOrElse(answer, () -> {
             Witness witness = lease.open(pair);
             witness.begin(reached -> {
-                if (reached) {
-                    noteAndPair(led, pair, answer);
-                } else {
-                    answer.accept(cannotWrite(witness));
-                }
+                Sites next = led.sites().paired(pair.pairing(), pair.witness(), pair.leaseMillis());
+                answer.accept(reached ? want(led.sites(), next) : cannotWrite(witness));
             });
         });
-    }
-
-    private void noteAndPair(Venue led, Sites asked, Consumer<String> answer) {
-        Sites pair = led.sites().paired(asked.pairing(), asked.witness(), asked.leaseMillis());
-        String refusal =
-                group.name(group.self) + " cannot write to its archive, from which a restore learns of the standby";
-        notes.noteAhead(
-                led.withSites(pair).nextVersion(), noted -> answer.accept(noted ? want(led.sites(), pair) : refusal));
     }
 
     private void change(SiteRequest.Kind kind, Sites now, Consumer<String> answer) {

@@ -123,8 +123,9 @@ final class StandbyProgress {
     }
 
     List<Integer> withNewestSecret() {
-        return links.keySet().stream()
-                .filter(member -> links.get(member).sharesNewestSecret())
+        return links.entrySet().stream()
+                .filter(member -> member.getValue().sharesNewestSecret())
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

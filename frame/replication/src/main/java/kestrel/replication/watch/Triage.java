@@ -56,7 +56,6 @@ public final class Triage {
     private long followedAt;
     private long allLedAt;
     private long fedAt;
-    private long unforkedAt;
     private boolean lacksPartition;
     private boolean stalled;
     private boolean hasWellFollower = true;

@@ -50,8 +50,17 @@ final class AbsentPartitions {
         return part(service).hasSnapshot();
     }
 
-    /** Gives a partition's entries after a cursor, as far as the order log has them up to a position and a stamp. */
-    void read(int partition, Cursor from, long orderEnd, long stamp, Backup.Sink sink) {
+    /** Gives a partition's entries after a cursor, as far as the order log has them up to a position and a stamp. Returns the last one's stamp, or zero. */
+    long read(int partition, Cursor from, long orderEnd, long stamp, Backup.Sink sink) {
+        long[] last = {0};
+        readAll(partition, from, orderEnd, stamp, (entryStamp, payload, after) -> {
+            last[0] = entryStamp;
+            sink.take(entryStamp, payload, after);
+        });
+        return last[0];
+    }
+
+    private void readAll(int partition, Cursor from, long orderEnd, long stamp, Backup.Sink sink) {
         Manifest.Part part = part(ServiceNames.funds(partition));
         Segments files = BackupCheck.segments(root, part);
         Block block = new Block(0);

@@ -71,6 +71,8 @@ public final class Backup {
     private @Nullable Disk archive;
 
     private @Nullable AbsentPartitions absent;
+    /** An absent partition may have acknowledged more after this. */
+    private long absentAfter = Long.MAX_VALUE;
 
     private final Map<String, SnapshotHeader> headers = new LinkedHashMap<>();
     private final Set<String> withSnapshot = new HashSet<>();
@@ -120,7 +122,7 @@ public final class Backup {
             Survey survey = site.survey();
             present.clear();
             present.addAll(survey.presentGroups());
-            return Site.unless(survey.committedStamp(present) > 0, "a partition has none");
+            return Site.unless(survey.committedStamp(present) > 0, "a partition or the order log has none");
         });
         List<Integer> away = site.survey().wiring().groups().stream()
                 .filter(group -> !present.contains(group))
@@ -259,7 +261,7 @@ public final class Backup {
         DurableFiles.syncTree(path);
         Manifest manifest = new Manifest(
                 stamp,
-                wholeStamp,
+                Math.min(wholeStamp, absentAfter),
                 List.copyOf(parts),
                 archive != null,
                 new BackedUpLedger(path, root).earlierFiles(),
@@ -374,7 +376,8 @@ public final class Backup {
                 }
             };
             if (absent != null && absent.includes(service)) {
-                absent.read(input, from, prefix.end(), stamp, sink);
+                long last = absent.read(input, from, prefix.end(), stamp, sink);
+                absentAfter = Math.min(absentAfter, Math.max(last, own.stamp()));
             } else {
                 read(service, from, prefix.end(), stamp, sink);
             }

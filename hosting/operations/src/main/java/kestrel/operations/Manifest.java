@@ -27,7 +27,7 @@ import kestrel.protocol.operate.NoteBackup;
  * What a backup holds. It is written last, so a backup without one is unfinished.
  *
  * @param stamp no funds entry in the backup is later
- * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery makes it the earlier of the two
+ * @param wholeStamp every funds entry up to this is in the backup. Only a forced recovery or an absent partition makes it the earlier of the two
  * @param parts the funds partitions in order, any order log, then the services of the placement
  * @param isInArchive whether it leaves the ledger before its own part to the archive, and has no keys
  * @param earlierLedger its files from before the ledger's last gap

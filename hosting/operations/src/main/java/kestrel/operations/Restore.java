@@ -109,9 +109,12 @@ public final class Restore {
         return manifest.time();
     }
 
-    /** How far the backup and the archives go together. */
+    /** How far the backup and the archives go together, for every partition. One that was lost ends before the order log does. */
     public Instant time() {
-        return reach.stamp() > manifest.stamp() ? Manifest.timeOf(reach.stamp()) : manifest.time();
+        long whole = reach.stretches().values().stream()
+                .mapToLong(ArchivedLogs.Stretch::stamp)
+                .reduce(reach.stamp(), Math::min);
+        return whole > manifest.stamp() ? Manifest.timeOf(whole) : manifest.time();
     }
 
     /** A sentence for each partition whose archive has a gap, ends in garbage, or ends before the others' do. */

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -136,6 +138,7 @@ class RestoreTest {
     @Test
     void aPartitionThatIsLostBeforeItsLastBatchesAreArchivedCostsTheOthersNothing() throws IOException {
         String trades;
+        long lastTradeMicros;
         try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2", "--set=backup_interval_ms=0")) {
             old.upAndFund();
             old.succeed("backup");
@@ -155,14 +158,22 @@ class RestoreTest {
             }
             trades = old.succeed("trades");
             assertThat(trades.lines()).hasSizeGreaterThan(before.size());
+            lastTradeMicros = Long.parseLong(column(trades.lines().toList().getLast(), TIME));
             assertThat(old.run("backup", "--to=" + files.resolve("backup")).err())
                     .contains("funds-1 are away");
             old.succeed("down");
         }
 
-        Invocation.in(files.resolve("archived"), "restore", "--from=" + files.resolve("old/archive"), "--drill")
+        String archived = Invocation.in(
+                        files.resolve("archived"), "restore", "--from=" + files.resolve("old/archive"), "--drill")
                 .output();
-        restore("saved", "--no-archive", "--drill");
+        String saved = restore("saved", "--no-archive", "--drill").output();
+
+        // Neither claims what the lost partition may have acknowledged last.
+        for (String said : List.of(archived, saved)) {
+            Instant claimed = Instant.parse(said.strip().replaceAll("(?s).* ", ""));
+            assertThat(claimed).isBefore(Instant.EPOCH.plus(lastTradeMicros, ChronoUnit.MICROS));
+        }
 
         for (String name : List.of("archived", "saved")) {
             try (TestCluster restored = open(name)) {

@@ -51,7 +51,7 @@ public record Sites(
         return new Sites(live, sinceMicros, cut, Stage.DETACHED, newPairing, newWitness, newLeaseMillis, 0);
     }
 
-    Sites withCut(List<Long> stamps) {
+    public Sites withCut(List<Long> stamps) {
         return new Sites(live, sinceMicros, stamps, stage, pairing, witness, leaseMillis, attachment);
     }
 

@@ -89,14 +89,17 @@ class GrowthTest {
     }
 
     @Test
-    void whileTheNewPartitionIsDownJustAfterItsForkTheOldOneRefusesOrders() {
+    void whileTheNewPartitionIsDownJustAfterItsForkTheOldOneGoesOn() {
         Market market = new Market(1);
         List<Machine> members = market.addPartition(0);
         market.within(2, () -> market.isAt(Split.Stage.FORKING));
         members.forEach(member -> member.stop(false, Duration.ofSeconds(4)));
         market.pass(2);
 
-        assertThat(market.refusalOfOrder(2)).isEqualTo(Reason.SHARD_RECOVERING);
+        assertThat(market.refusalOfOrder(2)).isNull();
+        assertThat(market.refusals).doesNotContainKey(2L);
+        assertThat(market.longestGapNanos.get(2L)).isLessThan(40 * MILLI);
+        assertThat(market.world.nanos() - market.resultAt.get(2L)).isLessThan(40 * MILLI);
         market.within(6, () -> market.isAt(Split.Stage.DONE));
         market.requireService();
     }

@@ -33,7 +33,10 @@ class StandbyFitnessTest {
     @Test
     void aStandbyWithTooLittleMemoryIsNotReady() {
         play(sites -> {
-            Machine small = sites.standby.members().getLast();
+            Machine small = sites.standby.members().stream()
+                    .filter(member -> !member.process.keepsOrderLog())
+                    .toList()
+                    .getLast();
             small.host.setHeapBytes(100 << 20);
             small.stop(false, Duration.ofMillis(100));
 

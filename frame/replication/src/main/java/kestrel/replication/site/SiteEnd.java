@@ -2,11 +2,13 @@ package kestrel.replication.site;
 
 import kestrel.log.EndNotices;
 import kestrel.log.Folder;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.replication.consensus.Group;
 
 /**
- * A member's knowledge that a promotion or a restore has ended its site. It keeps that on its disk and tells the other members, since
+ * A member's knowledge that a promotion or a restore has ended its site. It keeps that on its disk and tells every group's members, since
  * a site whose standby is detached needs no lease, and would go on whenever the witness is away.
  */
 final class SiteEnd {
@@ -48,9 +50,15 @@ final class SiteEnd {
     void tellOthers(long nowNanos) {
         if (known && nowNanos >= tellAt) {
             tellAt = nowNanos + TELL_GAP_NANOS;
-            for (Group.Peer peer : group.peers) {
-                peer.link().begin(MessageType.SITE_ENDED).flag(true);
-                peer.link().send();
+            Mesh mesh = group.host.mesh();
+            for (int each : mesh.spec().groups()) {
+                for (String member : mesh.spec().members(each)) {
+                    if (!member.equals(mesh.self())) {
+                        Link link = mesh.link(member);
+                        link.begin(MessageType.SITE_ENDED).flag(true);
+                        link.send();
+                    }
+                }
             }
         }
     }

@@ -141,7 +141,8 @@ public final class SitePlanner {
         whyNoStandby(led).ifPresentOrElse(answer, () -> {
             Witness witness = lease.open(pair);
             witness.begin(reached -> {
-                Sites next = led.sites().paired(pair.pairing(), pair.witness(), pair.leaseMillis());
+                // No message carries the cut.
+                Sites next = pair.withCut(led.sites().cut());
                 answer.accept(reached ? want(led.sites(), next) : cannotWrite(witness));
             });
         });

@@ -4,9 +4,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Agent;
 import kestrel.protocol.Sites;
@@ -367,10 +369,19 @@ public final class StandbyMember {
                 : census.heapCensus()
                         .outgrown(
                                 census.heaps(),
+                                partitionsMembers(),
                                 followed.heaps(),
                                 owner.stateBytes(),
                                 spec.twins().size() - 1)
                         .orElseGet(processes::shortfall);
+    }
+
+    private List<String> partitionsMembers() {
+        ClusterSpec own = group.host.mesh().spec();
+        return IntStream.range(0, own.partitions())
+                .boxed()
+                .flatMap(partition -> own.members(partition).stream())
+                .toList();
     }
 
     /** Why the live site should neither attach this standby nor hand over to it. */

@@ -98,9 +98,13 @@ public final class HeapCensus {
     /**
      * For a standby: which of its heaps the venue is outgrowing, if any. The live site admits what its own heaps can hold, so only
      * a smaller one can be.
+     *
+     * @param members those of every funds partition, each of which is taken to hold as much as the caller's
      */
-    public synchronized Optional<String> outgrown(Heaps own, Heaps live, long fundsBytes, int settlement) {
-        return outgrown("funds", own.funds(), live.funds(), PROCESS_BYTES + ROOM_PER_STATE_BYTE * fundsBytes)
+    public synchronized Optional<String> outgrown(
+            Heaps own, List<String> members, Heaps live, long fundsBytes, int settlement) {
+        long fundsHeap = Math.min(own.funds(), smallest(members, List.of()));
+        return outgrown("funds", fundsHeap, live.funds(), PROCESS_BYTES + ROOM_PER_STATE_BYTE * fundsBytes)
                 .or(() -> outgrown("matching", own.matching(), live.matching(), roomFor(0, settlement - 1)))
                 .or(() -> outgrown(
                         "settlement", own.settlement(), live.settlement(), roomFor(settlement, settlement + 1)));

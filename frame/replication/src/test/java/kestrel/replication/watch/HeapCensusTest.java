@@ -46,11 +46,15 @@ class HeapCensusTest {
         Heaps smaller = new Heaps(1000 * MIB, 1200 * MIB, 2000 * MIB, 1);
         Heaps smallest = new Heaps(1000 * MIB, 1000 * MIB, 2000 * MIB, 1);
 
-        assertThat(census.outgrown(live, live, 3000 * MIB, SETTLEMENT)).isEmpty();
-        assertThat(census.outgrown(smaller, live, 400 * MIB, SETTLEMENT)).isEmpty();
-        assertThat(census.outgrown(smaller, live, 500 * MIB, SETTLEMENT).orElseThrow())
+        assertThat(census.outgrown(live, List.of(), live, 3000 * MIB, SETTLEMENT))
+                .isEmpty();
+        assertThat(census.outgrown(smaller, List.of(), live, 400 * MIB, SETTLEMENT))
+                .isEmpty();
+        assertThat(census.outgrown(smaller, List.of(), live, 500 * MIB, SETTLEMENT)
+                        .orElseThrow())
                 .startsWith("a funds process");
-        assertThat(census.outgrown(smallest, live, 0, SETTLEMENT).orElseThrow()).startsWith("a matching process");
+        assertThat(census.outgrown(smallest, List.of(), live, 0, SETTLEMENT).orElseThrow())
+                .startsWith("a matching process");
     }
 
     @Test

@@ -33,7 +33,8 @@ class LossesTest {
 
         losses.addSlice(1 << 20, new Decoder().wrap(slice));
 
-        assertThat(losses.rows()).extracting(List::getLast).containsExactly(6L, 7L);
+        int target = List.of(Losses.HEADER.split(",")).indexOf("target_client_order_id");
+        assertThat(losses.rows()).extracting(row -> row.get(target)).containsExactly(6L, 7L);
     }
 
     @ParameterizedTest

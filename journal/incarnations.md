@@ -30,6 +30,15 @@ A follower commits without being told, so ignoring the first machine's acknowled
 | Treat a machine with an unknown disk as a successor, which waits 33 s and needs both others | It would close the case of a member out, a second machine and a bad disk at once, but not for a clone. A member that lost its disk beside one that is gone for good would then need a forced recovery |
 | A standby's member always waits for both others | It would close the case of a clone there. But a plain restart beside a member that is down would then stop transfers at the live site |
 
+## On real processes
+
+| Case | Result |
+|---|---|
+| A cut-off member's address goes to a new machine, and the cut moves: with an empty disk, with a clone, and with the two running in turn | The old machine's side confirmed nothing, and no deposit was lost |
+| The same for a member of the order log | The old machine's side elected no leader |
+| A host name goes to a clone, while the old machine reaches everyone | The peers' cached address led back to the old machine, which took its name back once and kept it. None of 70 orders was refused |
+| From 0.6.0 and back, a member at a time, then forward and finalized | All 8 deposits in between were kept |
+
 ## What went wrong on the way
 
 - We thought that the case of a member out, a second machine and a bad disk ended with the 30 s of the lease. The model showed that it lasts until the member that is out has heard of the second machine (`ONLY_RECORD_LOST`).

@@ -173,7 +173,7 @@ public final class Consensus {
             return membership.counts(group.self) ? null : "it is marked out, and counts again once it has caught up";
         }
         if (group.incarnations.isDisplaced()) {
-            return "another machine has its name, and no member dials this one. Stop this one, or give it back its address";
+            return "another machine has its name, and no member dials this one. Switch one of the two off";
         }
         if (recovery != null) {
             return recovery.waitsFor();

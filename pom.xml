@@ -83,7 +83,6 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <!-- Later ones bind through the foreign function API, which costs each start 0.1 s and much compiling. -->
         <version>1.5.7-22</version>
       </dependency>
       <dependency>

@@ -24,6 +24,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     private long largestWrite;
 
     private long heldBytes;
+    private boolean outlivesChannel;
 
     /** {@code onEvicted} runs on the connection's thread, and must close it at once. */
     Footprint(Shift shift, Channel channel, Runnable onEvicted) {
@@ -31,7 +32,13 @@ final class Footprint extends ChannelInboundHandlerAdapter {
         this.onEvicted = onEvicted;
         holder = shift.memory.open(() -> shift.loop.post(this::evict));
         meter = holder.newMeter();
-        var _ = channel.closeFuture().addListener(_ -> holder.close());
+        var _ = channel.closeFuture().addListener(_ -> releaseIfOver());
+    }
+
+    /** While this is set, the connection's share stays counted even if its channel closes. */
+    void outliveChannel(boolean outlives) {
+        outlivesChannel = outlives;
+        releaseIfOver();
     }
 
     void handOver(Runnable newOnEvicted) {
@@ -102,8 +109,14 @@ final class Footprint extends ChannelInboundHandlerAdapter {
         count();
     }
 
+    private void releaseIfOver() {
+        if (!channel.isOpen() && !outlivesChannel) {
+            holder.close();
+        }
+    }
+
     private void evict() {
-        if (channel.isOpen()) {
+        if (channel.isOpen() || outlivesChannel) {
             onEvicted.run();
         }
     }

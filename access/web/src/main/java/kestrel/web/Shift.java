@@ -108,6 +108,11 @@ final class Shift {
         var _ = channel.closeFuture().addListener(_ -> forget(connection));
     }
 
+    /** For one that has work left after its channel has closed, until {@link #forget}. */
+    void watchOn(Watched connection) {
+        watched.add(connection);
+    }
+
     void forget(Watched connection) {
         watched.remove(connection);
     }

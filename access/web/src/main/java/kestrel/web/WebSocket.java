@@ -245,7 +245,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     /** For the stream to call when {@link Stream#hasServedAll} may have become true. */
     void confirmCloseIfServed() {
-        if (closing && stream != null && stream.hasServedAll() && end()) {
+        if (closing && stream != null && stream.hasServedAll() && end() && channel.isOpen()) {
             sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
         }
     }
@@ -296,7 +296,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     void close(Throwable cause) {
         HttpError error = shift.explain(cause);
-        if (end()) {
+        if (end() && channel.isOpen()) {
             Json last = new Json()
                     .object()
                     .text("type", "closing")
@@ -374,7 +374,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        end();
+        if (closing && !closed) {
+            // Many clients hang up right behind their close frame, and what they sent before it is still served.
+            shift.watchOn(this);
+        } else {
+            end();
+        }
     }
 
     @Override
@@ -452,6 +457,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
                         .writeBytes(ping.content())));
             case CloseWebSocketFrame _ -> {
                 closing = true;
+                footprint.outliveChannel(true);
                 confirmCloseIfServed();
             }
             default -> served.onMessage(frame.content());
@@ -481,6 +487,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     }
 
     private void queue(WebSocketFrame frame) {
+        if (!channel.isOpen()) {
+            frame.release();
+            return;
+        }
         var _ = channel.write(frame, channel.voidPromise());
         footprint.count();
         if (!flushDue) {
@@ -511,6 +521,10 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             return false;
         }
         closed = true;
+        footprint.outliveChannel(false);
+        if (!channel.isOpen()) {
+            shift.forget(this);
+        }
         heardNanos = shift.nanos();
         release();
         pauseReading(false);

@@ -13,6 +13,7 @@ import kestrel.cluster.Credential;
 /** A private stream that reads on and answers no ping, as one does whose own bytes no longer arrive. */
 final class UnansweringSocket implements AutoCloseable {
     private static final int WHOLE_TEXT = 0x81;
+    private static final int CLOSE = 0x88;
     private static final int MASKED = 0x80;
     private static final int TWO_BYTE_LENGTH = 126;
 
@@ -40,6 +41,12 @@ final class UnansweringSocket implements AutoCloseable {
         }
         frame.putInt(0).put(text);
         socket.getOutputStream().write(frame.array(), 0, frame.position());
+    }
+
+    /** Sends a close frame, and ends its output without waiting for the answer. */
+    void hangUp() throws IOException {
+        socket.getOutputStream().write(new byte[] {(byte) CLOSE, (byte) MASKED, 0, 0, 0, 0});
+        socket.shutdownOutput();
     }
 
     /** The bytes as they come, frames' headers included. */

@@ -124,14 +124,30 @@ class WebTradingTest {
     @Test
     void whatComesBeforeACloseIsActedOnBeforeTheCloseIsConfirmed() throws InterruptedException {
         Socket stream = web.stream("accounts=" + maker);
-        stream.send(LongStream.rangeClosed(1, 400)
-                .mapToObj(id -> op("cancel", amend(1000 + id, id, "")))
-                .collect(Collectors.joining(",", "[", "]")));
+        stream.send(manyCancels());
         stream.sendClose();
 
         assertThat(stream.closeCode.join()).isEqualTo(1000);
         assertThat(status(maker, 1400).is(200, "{}").required("state").asString())
                 .isNotEqualTo("unknown");
+    }
+
+    @Test
+    void soItIsIfTheClientHangsUpBehindItsCloseFrame() throws IOException, InterruptedException {
+        post(maker, 400, "sell", "10", "1", pair, "").is(200, "{}");
+        Socket watcher = other.stream("accounts=" + maker);
+        try (UnansweringSocket hasty =
+                new UnansweringSocket(venue, venue.folder().trader())) {
+            hasty.send(manyCancels());
+            hasty.hangUp();
+            watcher.awaitReport("{'event':'done','client_order_id':400,'reason':'cancelled'}");
+        }
+    }
+
+    private String manyCancels() {
+        return LongStream.rangeClosed(1, 400)
+                .mapToObj(id -> op("cancel", amend(1000 + id, id, "")))
+                .collect(Collectors.joining(",", "[", "]"));
     }
 
     @Test

@@ -446,7 +446,7 @@ public final class Run {
         reckoning.require(balances, treasurer.netDeposits());
         clerk.requireLogged(reckoning.operations);
         if (massQuotes) {
-            new ValueLimitJudge(cluster.blueprint.listing()).require(cluster.logs, scenario.hasTrueClocks());
+            new ValueLimitJudge(cluster.wiring().venue().listing()).require(cluster.logs, scenario.hasTrueClocks());
         }
         if (usesControls) {
             checkStatements(reckoning);

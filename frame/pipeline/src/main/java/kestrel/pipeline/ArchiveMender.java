@@ -56,7 +56,7 @@ final class ArchiveMender {
 
     /**
      * Finds the earliest place from which this copy or another has the log, or should. That is final once one other has said so, and none
-     * that can be reached has yet to.
+     * that can be reached has yet to. A retired twin may never be able to say, so {@link RetiredRecords} asks it later.
      */
     void findStart(Cursor origin, Cursor own, Consumer<Start> done) {
         List<String> peers = store.peers();
@@ -68,7 +68,7 @@ final class ArchiveMender {
                 if (answer != null && answer.hasRemaining()) {
                     starts.add(startIn(answer, origin));
                 } else {
-                    isUnsure[0] |= answer != null;
+                    isUnsure[0] |= answer != null && !store.isRetiredPeer(peer);
                 }
                 if (--unanswered[0] == 0) {
                     boolean isFinal = !starts.isEmpty() && !isUnsure[0];

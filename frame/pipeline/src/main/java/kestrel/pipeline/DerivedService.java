@@ -295,6 +295,11 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     @Override
+    public boolean isRetiredPeer(String peer) {
+        return !wiring.twins(index).contains(peer);
+    }
+
+    @Override
     public List<String> peers() {
         return Stream.concat(wiring.twins(index).stream(), retiredPeers.stream())
                 .distinct()

@@ -131,6 +131,11 @@ public final class Store<M extends StateMachine> {
         /** The other processes that hold this service. */
         List<String> peers();
 
+        /** Whether one of those is a retired twin. */
+        default boolean isRetiredPeer(String peer) {
+            return false;
+        }
+
         /** Those whose pins hold back trimming, or null while that is not known. */
         @Nullable
         List<String> consumers();
@@ -525,6 +530,10 @@ public final class Store<M extends StateMachine> {
 
     List<String> peers() {
         return owner.peers();
+    }
+
+    boolean isRetiredPeer(String peer) {
+        return owner.isRetiredPeer(peer);
     }
 
     /** The end of what is both final and durable. */

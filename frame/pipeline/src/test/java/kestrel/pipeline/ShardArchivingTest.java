@@ -49,6 +49,20 @@ class ShardArchivingTest {
     }
 
     @Test
+    void aRetiredTwinWithAnEmptyLogKeepsNoTwinFromBeingWhole() {
+        record(List.of(start("a"), start("b")));
+        rig.world.host("a").kill();
+        forgetArchive("a");
+        start("c");
+        Tape a = start("a");
+        a.retiredPeers = List.of("c");
+        rig.runMillis(15_000);
+
+        assertThat(a.status().wholeness()).isEqualTo(Wholeness.WHOLE);
+        assertThat(canSpareRetired(a)).isTrue();
+    }
+
+    @Test
     void anAuditWaitsWhileTheRecordIsBeingCopiedAndThenAnswersForIt() {
         Tape a = leaveTheRecordToTheRetiredTwin();
         archive("a").leaveFree(0);
@@ -72,20 +86,22 @@ class ShardArchivingTest {
     private Tape leaveTheRecordToTheRetiredTwin() {
         record(Rig.NAMES.stream().map(this::start).toList());
         Rig.NAMES.forEach(name -> rig.world.host(name).kill());
-        for (String name : List.of("a", "b")) {
-            archive(name).wipe();
-            SimDisk data = rig.world.host(name).disk();
-            data.files("marks/archive").forEach(data::delete);
-            data.files(Store.marksPath(SHARD)).stream()
-                    .filter(file -> !file.endsWith(".start"))
-                    .forEach(data::delete);
-        }
+        List.of("a", "b").forEach(this::forgetArchive);
         Tape a = start("a");
         Tape b = start("b");
         rig.await(() -> a.status().whole() && b.status().whole());
         rig.runMillis(15_000);
         assertThat(files("a").starts().first()).isPositive();
         return a;
+    }
+
+    private void forgetArchive(String name) {
+        archive(name).wipe();
+        SimDisk data = rig.world.host(name).disk();
+        data.files("marks/archive").forEach(data::delete);
+        data.files(Store.marksPath(SHARD)).stream()
+                .filter(file -> !file.endsWith(".start"))
+                .forEach(data::delete);
     }
 
     private Tape start(String name) {

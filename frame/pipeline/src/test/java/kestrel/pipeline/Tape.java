@@ -248,6 +248,11 @@ public final class Tape implements Agent, Source, Store.Owner<Tape.Stateless> {
     }
 
     @Override
+    public boolean isRetiredPeer(String peer) {
+        return retiredPeers.contains(peer);
+    }
+
+    @Override
     public List<String> peers() {
         return hasPeer
                 ? Stream.concat(Stream.of(mesh.self().equals("a") ? "b" : "a"), retiredPeers.stream())

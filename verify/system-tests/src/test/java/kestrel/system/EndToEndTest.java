@@ -255,7 +255,8 @@ class EndToEndTest {
                 .filteredOn(row -> row.contains(",fill,"))
                 .hasSize(2 * 1001);
         assertThat(succeed("history", "--account=1", "--order=7"))
-                .containsSubsequence(",waiting,,X-USD,7,", ",10\n", ",triggered,,X-USD,1009,", ",fill,,X-USD,1009,");
+                .containsSubsequence(
+                        ",waiting,,X-USD,7,7,sell,,,1,,,1,,,,10,", ",triggered,,X-USD,1009,", ",fill,,X-USD,1009,");
         succeed("audit");
     }
 

@@ -26,3 +26,15 @@ another id; then the old log is restored, claims, and records its own. A log tha
 Crediting that withdrawal back would let it go on, but needs a new kind of ledger record, and readers that skip the first.
 
 A switch that let a venue pay with no claim gave no counterexample. The conditional write alone keeps two venues from paying the same money; the claim is what makes one of them stop.
+
+## Cost
+
+A file of 100,000 withdrawals, on one host with two shards and a folder as the witness, timed as the whole command. Other work kept the host's load above 60, so only the ratio means anything.
+
+| | Three runs |
+|---|---|
+| 0.6.0 | 3.4, 2.7, 3.0 s |
+| This release, before `upgrade finalize` | 3.9, 2.8, 3.8 s |
+| With the witness (17 records a file) | 2.7, 2.6, 2.3 s |
+
+A restore that had undone those 300,000 claimed and booked them in 4.8 s. A bucket, and the latency of single withdrawals, were not measured. An errand reads at most 16 records, with a few round trips each, so a restore from a backup that is far behind a bucket's log will be slow.

@@ -29,12 +29,7 @@ public final class EndNotices {
 
     /** The same, with every notice that another host had posted before this call. */
     public OptionalLong afreshAfter(long history) {
-        return latest(afresh(), history);
-    }
-
-    /** Every history that any host had named here before this call. */
-    public List<Long> afresh() {
-        return folder.numbersAfresh(SUFFIX);
+        return latest(folder.numbersAfresh(SUFFIX), history);
     }
 
     private static OptionalLong latest(List<Long> notices, long history) {

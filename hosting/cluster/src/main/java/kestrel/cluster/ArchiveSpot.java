@@ -79,18 +79,6 @@ record ArchiveSpot(
                 .text(realPath);
     }
 
-    boolean isBucket() {
-        return !region.isEmpty();
-    }
-
-    /** This bucket, with the key of another. */
-    BucketSpec withKeyOf(BucketSpec other) {
-        int endpointEnd = address.indexOf('/', address.indexOf("://") + "://".length());
-        String[] names = address.substring(endpointEnd + 1).split("/", 2);
-        return new BucketSpec(
-                address.substring(0, endpointEnd), region, names[0], names[1], other.accessKey(), other.secretKey());
-    }
-
     boolean isLocal() {
         return address.isEmpty();
     }

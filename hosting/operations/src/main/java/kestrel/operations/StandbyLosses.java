@@ -173,9 +173,12 @@ public final class StandbyLosses {
     }
 
     private boolean isLost(int group, Entry entry) {
+        Decoder payload = entry.payload();
         return group == ClusterSpec.ORDER
                 ? Stamp.micros(entry.stamp()) > cutMicros
-                        || OrderMachine.batchStampsOf(entry.payload()).stream()
+                        || OrderMachine.batchStampsOf(
+                                        new Decoder().wrap(payload.array(), payload.offset(), payload.remaining()))
+                                .stream()
                                 .anyMatch(stamp -> stamp > lastKept(Stamp.partition(stamp)))
                 : entry.stamp() > lastKept(group);
     }

@@ -14,6 +14,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [A learner, and the standby's lease](learner-and-lease.md) | How can a second site follow, and take over safely? |
 | [The standby site](standby.md) | How does a standby become the venue, in under a second or without the first site? |
 | [Replaced machines](replaced-machines.md) | What keeps a machine that was given up from counting again? |
+| [Incarnations](incarnations.md) | How are two machines at one member's address told apart? |
 | [Two sites, 60 ms apart](two-sites-measured.md) | What does a distant standby cost, and is its list of losses exact when the live site loses power? |
 | [Healing](healing.md) | How does a spare take a destroyed funds machine's place? |
 | [Snapshots](snapshots.md) | How is state saved without a stop? |
@@ -58,7 +59,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Entry | Question |
 |---|---|
 | [Operators' actions](operators-and-history.md) | How are they logged, and the ledger searched? |
-| [Fencing an old history](fencing-an-old-history.md) | What stops the old cluster after a restore? |
+| [The payout log](payout-log.md), and before it [fencing an old history](fencing-an-old-history.md) | What stops the old cluster after a restore, and keeps its payouts? |
 | [Changing a cluster](changing-a-cluster.md) | How does a running cluster grow, or get rescued? |
 | [A partition without a stop](live-split.md), [a hot pair](hot-pair.md) | How is room made while trading goes on? |
 | [A restore without a partition](restore-without-a-partition.md) | Where does a lost partition's tail come from? |
@@ -101,7 +102,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | Bugs found by [the simulator](bugs-simulator.md), by [chaos](bugs-chaos.md), on [separate machines](bugs-machines.md) | What was wrong? |
 | [Bugs mended since 0.4.0](bugs), one file each; [the tests that changed for 0.5.0](changed-tests-0.5.0.md) | Who found each, why did it happen, and which test shows it? |
 | [Tests that fail by chance](chance-failures.md) | How were they found, and why is the build no shorter? |
-| [The tests that changed for 0.6.0](changed-tests-0.6.0.md) | Is each as strict as before? |
+| The tests that changed for [0.6.0](changed-tests-0.6.0.md) and [0.7.0](changed-tests-0.7.0.md) | Is each as strict as before? |
 | [The known faults, tried again](retried-0.4.0.md) | Do the old inputs, planted bugs and old folders give the right answers on 0.4.0? |
 | [The checks of release 0.5.0](release-0.5.0.md) | Which ran, on which commit, and with what result? |
 | [Unreleased work](unreleased-work.md) | How did stops, fee classes and the order log join 0.6.0, and what stayed in the history? |

@@ -26,6 +26,8 @@ public record SitesView(List<SiteStatus> members) {
                         .thenComparing(member -> member.sites().stage() != Stage.HANDED_OVER)
                         .thenComparing(member -> member.part() == Part.CATCHES_UP)
                         .thenComparing(member -> !member.obstacle().isEmpty())
+                        // Each asks the site's other processes at its own times, and any one can begin a promotion.
+                        .thenComparing(member -> !member.shortfall().isEmpty())
                         .thenComparingLong(SiteStatus::lagNanos));
     }
 

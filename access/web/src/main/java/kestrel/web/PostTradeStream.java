@@ -41,6 +41,12 @@ final class PostTradeStream implements WebSocket.Stream {
         throw HttpError.malformed("this stream takes no messages");
     }
 
+    /** A page can have megabytes. */
+    @Override
+    public boolean splitsLongMessages() {
+        return true;
+    }
+
     @Override
     public void onWritable() {
         readAfter(0);

@@ -137,7 +137,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     }
 
     @Override
-    public boolean isGuarded() {
+    public boolean splitsLongMessages() {
         return calls.hasAskedForGuard();
     }
 

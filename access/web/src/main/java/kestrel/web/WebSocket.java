@@ -43,8 +43,8 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     interface Stream {
         void onMessage(ByteBuf message);
 
-        /** Whether its peer's pongs stand for the peer's life. A long message then goes in fragments, with pings between them. */
-        default boolean isGuarded() {
+        /** Whether a long message goes in fragments, with pings between them, so that a slow reader is not taken for dead. */
+        default boolean splitsLongMessages() {
             return false;
         }
 
@@ -418,7 +418,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         if (!admits(message)) {
             return;
         }
-        int frameBytes = stream != null && stream.isGuarded() ? Limits.UNPINGED_BYTES : Integer.MAX_VALUE;
+        int frameBytes = stream != null && stream.splitsLongMessages() ? Limits.UNPINGED_BYTES : Integer.MAX_VALUE;
         boolean isLast = false;
         for (boolean isFirst = true; !isLast; isFirst = false) {
             isLast = message.readableBytes() <= frameBytes;

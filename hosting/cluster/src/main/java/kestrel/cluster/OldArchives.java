@@ -23,7 +23,7 @@ public final class OldArchives {
 
     private OldArchives() {}
 
-    /** @param named folders, or files that name a bucket */
+    /** Each of {@code named} is a folder, or a file that names a bucket. */
     public static void note(ClusterFolder restored, ClusterFolder backup, List<Path> named) {
         Stream<Path> bucket = Stream.of(new ArchivePlace(backup).file()).filter(Files::exists);
         String lines = Stream.of(named.stream(), ArchivePlace.pathNotedIn(backup).stream(), bucket)

@@ -309,7 +309,7 @@ public final class Backup {
     }
 
     private void fetchSnapshot(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
-        boolean isThere = absent != null && absent.includes(service)
+        boolean isThere = (absent != null && absent.includes(service))
                 ? absent.copySnapshot(service, path)
                 : fetchNewest(survey, service, usable);
         if (isThere) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.protocol.payout.Payout;
@@ -45,7 +46,7 @@ final class FakeWitness {
                 .toList();
     }
 
-    private TreeMap<Long, PayoutRecord> log(String place) {
+    private SortedMap<Long, PayoutRecord> log(String place) {
         return places.computeIfAbsent(place, _ -> new TreeMap<>());
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -99,7 +100,8 @@ class GrowthTest {
         assertThat(market.refusalOfOrder(2)).isNull();
         assertThat(market.refusals).doesNotContainKey(2L);
         assertThat(market.longestGapNanos.get(2L)).isLessThan(40 * MILLI);
-        assertThat(market.world.nanos() - market.resultAt.get(2L)).isLessThan(40 * MILLI);
+        assertThat(market.world.nanos() - requireNonNull(market.resultAt.get(2L)))
+                .isLessThan(40 * MILLI);
         market.within(6, () -> market.isAt(Split.Stage.DONE));
         market.requireService();
     }

@@ -180,6 +180,17 @@ class PostTradeTest {
     }
 
     @Test
+    void aLongPageOfTheFeedHasPingsInside() throws InterruptedException {
+        trade(1000);
+        web.get("/v1/ledger").is(200, "{}");
+        WebClient.Socket feed = web.open("/v1/post-trade");
+        for (int records = 0; records < 1000; ) {
+            records += feed.next("records").required("records").size();
+        }
+        assertThat(feed.mostUnpinged.get()).isLessThanOrEqualTo(32 * 1024);
+    }
+
+    @Test
     void theFeedResumesAnywhereAndShowsAKeyOnlyItsOwnSide() throws InterruptedException {
         trade(1);
         JsonNode first = schemas.check(web.get("/v1/ledger").is(200, "{'more':false}"), "Records");

@@ -134,8 +134,9 @@ public final class SimCommand implements Runnable {
     }
 
     private PreviousRelease loadPrevious(Path lib) {
-        if (withFix || !Set.of(Feature.AUCTIONS).containsAll(features())) {
-            throw new CommandException("--upgrade-from cannot go with --fix, nor with more traffic than --auctions");
+        if (withFix || !Set.of(Feature.AUCTIONS, Feature.QUOTES).containsAll(features())) {
+            throw new CommandException(
+                    "--upgrade-from cannot go with --fix, nor with more traffic than --auctions and --quotes");
         }
         try {
             return PreviousRelease.load(lib);

@@ -23,6 +23,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Balance;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.operate.Operation;
@@ -134,6 +135,9 @@ public final class Run {
         traders = IntStream.range(0, scenario.traders())
                 .mapToObj(index -> new Trader(world, scenario, cluster, evidence, grace, controls, index))
                 .toList();
+        if (previous != null && !previous.rulebook().includes(Rulebook.V0_7)) {
+            traders.forEach(trader -> trader.statements.allowUnmarkedUncrosses());
+        }
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new Ward(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
@@ -163,7 +167,9 @@ public final class Run {
     public static Result withUpgrade(
             long seed, int machines, Set<Feature> features, PreviousRelease previous, @Nullable Trace trace) {
         Controls controls = Controls.draw(seed).with(features);
-        return new Run(seed, machines, controls, Plot.draw(seed, machines), previous, trace).play();
+        // A venue of several partitions stops for the step to 0.7, so this size has room for only one.
+        int size = previous.rulebook().includes(Rulebook.V0_7) ? machines : Scenario.LEAST_MACHINES + 1;
+        return new Run(seed, size, controls, Plot.draw(seed, size), previous, trace).play();
     }
 
     /** The seed's story, in which funds partitions are added and shards are isolated. */

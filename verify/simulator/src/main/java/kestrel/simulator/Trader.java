@@ -56,7 +56,7 @@ final class Trader {
     private final boolean relists;
     private final RandomGenerator controlRandom;
     private final @Nullable ControlMix controlMix;
-    private final Statements statements = new Statements();
+    final Statements statements = new Statements();
 
     /** The account that is cancelled on disconnect, or zero. */
     private final long guarded;

@@ -76,6 +76,12 @@ public final class Statements {
     private final List<ToldFills> fills = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
     private final Map<Integer, Integer> origins = new HashMap<>();
+    private boolean marksEveryUncross = true;
+
+    /** For a venue that has gateways of 0.6.0, whose lists of fills do not say which were an uncross's. */
+    public void allowUnmarkedUncrosses() {
+        marksEveryUncross = false;
+    }
 
     /** The open orders of a pair that was relisted can be read under any of its ids. */
     public void firstListedAs(int pair, int origin) {
@@ -315,7 +321,7 @@ public final class Statements {
                                     report.fee,
                                     report.rebate,
                                     fill.reversed(),
-                                    report.inUncross)),
+                                    report.inUncross && (marksEveryUncross || fill.inUncross()))),
                     fill + " is listed twice, or was reported as " + report);
         }
         if (told.fills.size() < AccountCall.ReadFills.MAX_ROWS) {

@@ -301,6 +301,20 @@ tests:
           - {labels: '{alertname="KestrelStandbyNotReady"}', value: 1}
           - {labels: '{alertname="KestrelWitnessUnreachable"}', value: 1}
 
+  - name: a funds leader that cannot record payouts pages
+    interval: 1m
+    input_series:
+      - series: 'kestrel_payout_log_reached{job="kestrel", cluster="c", process="funds-0", role="funds"}'
+        values: 1 1 0 0 0
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="KestrelWithdrawalsBlocked"}', value: 1}
+
   - name: a standby's processes do not count for the live site's, which raises no page once it is superseded
     interval: 1m
     input_series:

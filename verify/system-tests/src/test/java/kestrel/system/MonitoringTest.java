@@ -42,7 +42,8 @@ class MonitoringTest {
 
     @Test
     void everyProcessTellsWhatHappenedAndTheRulesAskOnlyForThat() throws IOException {
-        try (TestCluster cluster = new TestCluster(scratch.resolve("cluster"), "--tls")) {
+        try (TestCluster cluster =
+                new TestCluster(scratch.resolve("cluster"), "--tls", "--witness=" + scratch.resolve("witness"))) {
             cluster.upAndFund();
             cluster.trade(1000);
             Path tooLarge = Files.writeString(

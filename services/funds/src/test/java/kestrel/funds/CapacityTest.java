@@ -122,13 +122,13 @@ class CapacityTest extends Story {
     @Test
     void theDefaultLimitsFitTheDefaultHeapsOfEveryRole() {
         long large = 25 * GIB - (4 << 20);
-        assertThat(Limits.DEFAULT.fitting(new Heaps(large, 12 * GIB - (4 << 20), large, 1)))
+        assertThat(Limits.DEFAULT.fitting(new Heaps(large, 15 * GIB - (4 << 20), large, 1)))
                 .isEqualTo(Limits.DEFAULT);
     }
 
     /** With room for six resting orders, or 17 settled balances, of which half are for orders to open. One key gets seven of those eight. */
     @ParameterizedTest
-    @CsvSource({"1000000, 4500, 1000000, 1, 6", "1000000, 4500, 1000000, 2, 3", "1000000, 1000000, 2000, 1, 7"})
+    @CsvSource({"1000000, 5650, 1000000, 1, 6", "1000000, 5650, 1000000, 2, 3", "1000000, 1000000, 2000, 1, 7"})
     void aLeaderAdmitsOnlyWhatTheSmallestHeapsHoldAndMoreOnceTheyGrow(
             long funds, long matching, long settlement, int partitions, int admitted) {
         group.heaps = new Heaps(funds, matching, settlement, partitions);
@@ -148,7 +148,7 @@ class CapacityTest extends Story {
     @Test
     void aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds() {
         group.heaps =
-                new Heaps(GIB, 4500, GIB, 1, List.of(new BookHolder(4500, Map.of(0, BookUse.NONE, 1, emptied(4, 0)))));
+                new Heaps(GIB, 5650, GIB, 1, List.of(new BookHolder(5650, Map.of(0, BookUse.NONE, 1, emptied(4, 0)))));
         venue.run();
         assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, BTC_USD, 1, 1))).containsOnly("locked 1");
         failOver();
@@ -161,11 +161,11 @@ class CapacityTest extends Story {
         assertThat(answers(buy(8, BTC_USD, 1, 1))).containsExactly("locked 1");
     }
 
-    /** With room for 1,550 bytes, of which shard 1 keeps 512 from one order that had a label. */
+    /** With room for 1,802 bytes, of which shard 1 keeps 596 from one order that had a label. */
     @Test
     void ordersThatAreTrackedOrExpireTakeMoreOfTheirProcess() {
         Map<Integer, BookUse> places = Map.of(0, BookUse.NONE, 1, emptied(1, 1));
-        group.heaps = new Heaps(GIB, GIB, GIB, 1, List.of(new BookHolder(3100, places)));
+        group.heaps = new Heaps(GIB, GIB, GIB, 1, List.of(new BookHolder(3604, places)));
         venue.run();
         RequestOptions label = RequestOptions.NONE.withLabel("q");
         RequestOptions expiry = RequestOptions.NONE.withExpiry(1_000_000_000);
@@ -185,19 +185,19 @@ class CapacityTest extends Story {
     void aPartitionGetsNoPlacesThatAnotherIsUsing() {
         BookPlaces eight = new BookPlaces(8, 0);
         Map<Integer, BookUse> places = Map.of(0, new BookUse(eight, eight), 1, emptied(4, 0));
-        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(7900, places)));
+        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(9920, places)));
         venue.run();
         assertThat(answers(buy(1, BTC_USD, 1, 1), buy(2, ETH_USD, 1, 1))).containsExactly("at_capacity", "locked 1");
 
         places = Map.of(0, emptied(8, 0), 1, emptied(4, 0));
-        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(7900, places)));
+        group.heaps = new Heaps(GIB, GIB, GIB, 2, List.of(new BookHolder(9920, places)));
         venue.run();
         assertThat(answers(buy(3, BTC_USD, 1, 1))).containsExactly("locked 1");
     }
 
     @Test
     void oneKeysTrackedOrdersLeaveOthersRoomInAMatchingProcess() {
-        long heap = 2 * 32 * 512;
+        long heap = 2 * 32 * BookRoom.bytes(1, 1);
         group.heaps = new Heaps(GIB, heap, GIB, 1, List.of(new BookHolder(heap, Map.of(0, BookUse.NONE))));
         venue.run();
         RequestOptions label = RequestOptions.NONE.withLabel("q");
@@ -214,7 +214,7 @@ class CapacityTest extends Story {
 
     @Test
     void ordersInOneMatchingProcessTakeNoneOfAnothersRoom() {
-        long heap = 2 * 32 * 512;
+        long heap = 2 * 32 * BookRoom.bytes(1, 1);
         List<BookHolder> apart =
                 List.of(new BookHolder(heap, Map.of(0, BookUse.NONE)), new BookHolder(heap, Map.of(1, BookUse.NONE)));
         group.heaps = new Heaps(GIB, heap, GIB, 1, apart);
@@ -227,7 +227,7 @@ class CapacityTest extends Story {
 
     @Test
     void aKeysOrdersInOneMatchingProcessTakeNoneOfItsShareOfAnother() {
-        long heap = 2 * 16 * 512;
+        long heap = 2 * 16 * BookRoom.bytes(1, 1);
         List<BookHolder> apart =
                 List.of(new BookHolder(heap, Map.of(0, BookUse.NONE)), new BookHolder(heap, Map.of(1, BookUse.NONE)));
         group.heaps = new Heaps(GIB, 2 * BookRoom.bytes(64, 0), GIB, 1, apart);

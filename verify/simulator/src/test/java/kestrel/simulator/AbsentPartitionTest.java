@@ -10,6 +10,7 @@ import java.util.function.Function;
 import kestrel.client.Client;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Protection;
@@ -49,6 +50,34 @@ class AbsentPartitionTest extends FixScene {
         assertThat(bought(read(client -> client.balances(2)).resultNow())).isEqualTo(1);
         assertThat(read(client -> client.openOrders(2, 0)).resultNow().rows()).hasSize(1);
         assertThat(read(client -> client.fate(2, 22)).resultNow().state()).isEqualTo(Fate.State.OPEN);
+    }
+
+    @Test
+    void aToolThatReadsALaneHoldsNoReadUp() {
+        List<String> members = cluster.blueprint.spec().members(0);
+        cluster.watcher.post(() -> cluster.inspector.open(
+                new StreamSpec(ServiceNames.funds(0), 0, 0, StreamSpec.TIP_NANOS), members, null));
+        run(100);
+        stopPartition();
+
+        assertThat(bought(read(client -> client.balances(2)).resultNow())).isZero();
+    }
+
+    @Test
+    void aListOfOrdersShowsACancelThatWasSentWhileThePartitionWasAway() {
+        fromDesk(new Request().limit(4, 44, 0, Side.BUY, TimeInForce.GTC, 9, 1));
+        stopPartition();
+        ann.send(cancel("c", "22", 2));
+        run(100);
+
+        assertThat(read(client -> client.openOrders(2, Request.ALL_PAIRS))
+                        .resultNow()
+                        .rows())
+                .isEmpty();
+        assertThat(read(client -> client.openOrders(4, Request.ALL_PAIRS))
+                        .resultNow()
+                        .rows())
+                .hasSize(1);
     }
 
     @Test

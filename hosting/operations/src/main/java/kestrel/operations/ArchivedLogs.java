@@ -109,8 +109,8 @@ final class ArchivedLogs {
                 restores.put(batch.begunHistory(), new Beginning(stamp, entryStamp));
             }
             long relied = batch.relies(Reliance.ALL);
-            // Before its first word of this, the log may be of a release that said nothing of it.
-            reliesOnAll = namesReliance ? Math.max(reliesOnAll, relied) : entryStamp;
+            // Before its first word of this or its handover, the log may be of a release that said nothing of it.
+            reliesOnAll = namesReliance || ordered ? Math.max(reliesOnAll, relied) : entryStamp;
             namesReliance |= relied != Reliance.NONE;
             reliesOnFirst = Math.max(reliesOnFirst, batch.relies(Reliance.FIRST));
             if (SliceReader.isHandover(batch.slice(transferLane))) {

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -186,17 +185,12 @@ class RestoreTest {
 
     @Test
     void aKeptOrderWhosePlaceInTheOrderLogIsLostDoesNotTrade() throws IOException {
-        OptionalLong seller = restoreUnorderedSell();
-        for (int scene = 2; seller.isEmpty(); scene++) {
-            assertThat(scene).as("every restore left the order out").isLessThanOrEqualTo(8);
-            files = Files.createDirectory(files.resolve("again"));
-            seller = restoreUnorderedSell();
-        }
+        long seller = restoreUnorderedSell();
 
         try (TestCluster restored = open("restored")) {
             restored.succeed("up");
             try (BlockingClient client = connect(restored)) {
-                assertThat(client.fate(seller.getAsLong(), 2).outcome()).isEqualTo(Outcome.STALE);
+                assertThat(client.fate(seller, 2).outcome()).isEqualTo(Outcome.STALE);
             }
             assertThat(restored.succeed("trades").lines()).hasSize(1);
             assertThat(restored.succeed("orders").lines()).hasSize(1);
@@ -204,8 +198,8 @@ class RestoreTest {
         }
     }
 
-    /** Returns the seller, unless the restore says that it left the sell out, which may rest on what was cut off. */
-    private OptionalLong restoreUnorderedSell() throws IOException {
+    /** Returns the seller. */
+    private long restoreUnorderedSell() throws IOException {
         long seller;
         long micros;
         try (TestCluster old = new TestCluster(files.resolve("old"), "--partitions=2")) {
@@ -229,7 +223,8 @@ class RestoreTest {
         cutArchive("funds-0", micros + 1);
         cutArchive("funds-1", micros + 1);
 
-        return restore("restored").err().contains("are left out") ? OptionalLong.empty() : OptionalLong.of(seller);
+        assertThat(restore("restored").err()).doesNotContain("are left out");
+        return seller;
     }
 
     @Test

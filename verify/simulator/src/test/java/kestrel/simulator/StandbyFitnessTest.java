@@ -16,16 +16,16 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class StandbyFitnessTest {
     @Test
-    void noStandbyIsTakenOnThatTheArchiveDoesNotKnowOf() {
+    void noStandbyIsTakenOnThatTheWitnessDoesNotKnowOf() {
         play(sites -> {
             sites.insist(sites.first, Kind.FORGET, () -> sites.isAt(Stage.ALONE));
-            sites.first.loseArchive();
+            sites.first.setWitness(WitnessMount.State.FAILING);
             List<String> refusals = new ArrayList<>();
 
             sites.first.ask(new SiteRequest(Kind.PAIR, Sites.FIRST.paired(9, "witness", 1000)), refusals::add);
             sites.runFor(Duration.ofSeconds(2));
 
-            assertThat(refusals).singleElement().asString().contains("cannot write to its archive");
+            assertThat(refusals).singleElement().asString().contains("cannot write to the witness");
             assertThat(sites.isAt(Stage.ALONE)).isTrue();
         });
     }

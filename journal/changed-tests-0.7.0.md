@@ -1,0 +1,31 @@
+# The tests that changed for 0.7.0
+
+A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reviewer were models.
+[Unreleased work](unreleased-work.md) lists the features that were left out, whose tests went with them.
+
+## Weaker than before
+
+| Check | What it no longer sees | Why |
+|---|---|---|
+| `Evidence.mayBeStale` | A wrong `stale` on a venue of several partitions, in a run with clock faults | It measured in true time what the order log measures between stamps, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md). A strict one needs the batch's stamp |
+| `LinkFormatTest` | A changed field, while the version is a snapshot and its rules have no pin. Message numbers are still held | The links gained messages under the same link version. At a release it fails until the new layout is pinned |
+| `MarkKeeper` | It has no test of its own | Its tests went with the notices. It serves only venues that have yet to finalize |
+| `Statements`, in `sim --upgrade-from` only | A listed fill that lacks its uncross mark | Gateways of 0.6.0 cannot give it |
+
+## Replaced
+
+| Test | Change |
+|---|---|
+| `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest`, three cases of `StandbyTest` | `PayoutTest`, `PayoutLogTest` and `RivalsTest` cover the [payout log](payout-log.md). A restore beside a promoted standby used to be declined; now it claims the witness, and that site must halt and pay nothing |
+| `StandbyFitnessTest` | A new standby must be known to the witness, where it was the archive. The member with too little memory is the last partition's, since the order log's hold no accounts |
+| `AbsentPartitionReadTest` | Folded into `AbsentPartitionTest`. Behind the order log its cuts held nothing up, so they now cut the order log |
+| `GrowthTest` | While a new partition is down after its fork, the old one must go on, where it had to refuse. One staging waits for its event, and no longer looks every millisecond |
+| `FixAbsentPartitionTest` | A healthy account's cancel must now be answered during the outage |
+| `RestoreTest` | Losing one partition's archive must lose nothing. The old assertions hold with the order log's archive cut too |
+| `OrderLogSeedsTest` | Its seeds run in `SeedsTest` |
+| The planted bugs `read-trusts-a-restarted-twin`, `roll-call-*` and `pending-receipt-dropped` | Their code is gone, or was left out |
+| `Statements` | An ended order's fate may have a label, which must be the reported one. Stop prices and the uncross mark are compared too |
+| `LedgerCheck` | A frozen account's stop may be a taker, as its resting order may be a maker |
+| The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
+| `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |
+| `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |

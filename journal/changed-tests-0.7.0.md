@@ -8,7 +8,6 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | Check | What it no longer sees | Why |
 |---|---|---|
 | `Evidence.mayBeStale` | A wrong `stale` on a venue of several partitions, in a run with clock faults | It measured in true time what the order log measures between stamps, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md). A strict one needs the batch's stamp |
-| `LinkFormatTest` | A changed field, while the version is a snapshot and its rules have no pin. Message numbers are still held | The links gained messages under the same link version. At a release it fails until the new layout is pinned |
 | `MarkKeeper` | It has no test of its own | Its tests went with the notices. It serves only venues that have yet to finalize |
 | `Statements`, in `sim --upgrade-from` only | A listed fill that lacks its uncross mark | Gateways of 0.6.0 cannot give it |
 
@@ -22,6 +21,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `GrowthTest` | While a new partition is down after its fork, the old one must go on, where it had to refuse. One staging waits for its event, and no longer looks every millisecond |
 | `FixAbsentPartitionTest` | A healthy account's cancel must now be answered during the outage |
 | `RestoreTest` | Losing one partition's archive must lose nothing. The old assertions hold with the order log's archive cut too |
+| `LinkFormatTest` | It pins the messages by link version and latest rules, since 0.7.0 adds some under the same link version |
 | `OrderLogSeedsTest` | Its seeds run in `SeedsTest` |
 | The planted bugs `read-trusts-a-restarted-twin`, `roll-call-*` and `pending-receipt-dropped` | Their code is gone, or was left out |
 | `Statements` | An ended order's fate may have a label, which must be the reported one. Stop prices and the uncross mark are compared too |

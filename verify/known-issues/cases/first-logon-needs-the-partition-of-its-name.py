@@ -29,7 +29,7 @@ def stage(cluster):
             raise NotStaged("no Logon in a healthy cluster")
         fix.link.close()
 
-    members = [p["name"] for p in cluster.processes() if p["role"] == "funds"]
+    members = [p["name"] for p in cluster.processes() if p["name"].startswith("funds-")]
     cluster.kill(*members[3:5])
     time.sleep(3)
     returners = [Fix(cluster.fix[0], key, name, 2 if CONTROL else 1, logon=[(9002, 2)]) for name in names]

@@ -174,7 +174,7 @@ public final class StatusCommand implements Runnable {
             ObjectNode process = processes
                     .addObject()
                     .put("name", state.name())
-                    .put("role", state.spec().roleName())
+                    .put("role", Words.of(state.spec().role()))
                     .putNull("pid")
                     .put("state", Words.of(state.health()))
                     .put("data_dir", folder.dataDir(state.name()).toString())
@@ -187,7 +187,9 @@ public final class StatusCommand implements Runnable {
                             state.status() == null
                                     ? null
                                     : state.status().release().name());
-            if (state.spec().role() == Role.FUNDS && !state.spec().keepsOrderLog()) {
+            if (state.spec().keepsOrderLog()) {
+                process.putNull("partition");
+            } else if (state.spec().role() == Role.FUNDS) {
                 process.put("partition", state.spec().partition());
             }
             Sickness sickness = state.sickness();

@@ -27,6 +27,8 @@ class AbsentPartitionCommandsTest {
                     .orElseThrow();
             String[] makersOrder = {"--account=" + trade[2], "--order=" + trade[3]};
             String history = cluster.succeed("history", makersOrder);
+            assertThat(cluster.succeed("status", "--json").replaceAll("\\s", ""))
+                    .contains("\"name\":\"order-0\",\"role\":\"funds\"", "\"partition\":null");
             cluster.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
 
             assertThat(cluster.succeed("trades")).isEqualTo(trades);

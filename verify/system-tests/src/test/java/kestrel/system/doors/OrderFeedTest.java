@@ -166,8 +166,8 @@ class OrderFeedTest {
         Jsons.assertAll(
                 accepted,
                 "{'expires_at':" + expiry + ",'self_trade':'cancel_maker'}",
-                "{'asks':[['105','1']]}",
-                "{'quantity':'4','window_ms':500}",
+                "{'asks':[['1.05','0.001']]}",
+                "{'quantity':'0.004','window_ms':500}",
                 "{'target_client_order_id':99}");
         assertThat(accepted.get(1).has("bids")).isFalse();
         assertThat(accepted.get(3).has("side")).isFalse();

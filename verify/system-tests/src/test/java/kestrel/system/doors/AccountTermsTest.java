@@ -37,7 +37,7 @@ class AccountTermsTest extends OperatorStory {
                 TestVenue.await(() -> web.get(path).body().toString().contains("\"rebate\":\"0.05\""));
             }
             assertThat(succeed("balances")).contains(ann + ",USD,800.05,", ann + ",BTC,1002,", bob + ",USD,1198,");
-            assertThat(succeed("trades")).containsPattern(pair + ",1,.*,sell,0,2,0,false,0.05");
+            assertThat(succeed("trades")).containsPattern(pair + ",1,.*,sell,0,2,0,false,false,0.05");
             assertThat(succeed("statement --account 0")).contains(",rebate,USD,-0.05,");
 
             succeed("reverse --trade 1 --pair " + pair);

@@ -103,7 +103,8 @@ class AuctionsTest {
             schemas.check(web.get(read + "?account=" + seller).is(200, "{'fills':[{'uncross':true}]}"), "Fills");
         }
         assertThat(web.get("/v1/ledger").body().path("records"))
-                .anyMatch(record -> Jsons.has(record, Jsons.parse("{'pair':'" + pair.name() + "','uncross':true}")));
+                .anyMatch(record ->
+                        Jsons.has(record, Jsons.parse(Jsons.quote("{'pair':'" + pair.name() + "','uncross':true}"))));
         assertThat(venue.operator().balances(buyer))
                 .extracting(row -> row.available() / 100_000_000)
                 .containsExactlyInAnyOrder(1002L, 1000L - 2 * 9 - 12);

@@ -1,6 +1,6 @@
 # The tests that changed for 0.7.0
 
-A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reviewer were models.
+A fault test may be replaced only by one as strict, and someone other than its author must check that. The authors and the reviewer were models. The payout log's replacements, `CapacityTest` and the last form of `BookBytesTest` have yet to be reviewed.
 [Unreleased work](unreleased-work.md) lists the features that were left out, whose tests went with them.
 
 ## Weaker than before

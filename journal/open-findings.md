@@ -103,3 +103,11 @@ slowest of eight threads needed to be only a little behind the average.
 
 The same seed on an idle host had a result that took 33.9 s, so it does put clients that far behind. The simulator fails any run in which a
 cursor expires within the grace, with kills and old disks among its faults. The error now says how far behind the client was.
+
+## Seen on the way to 0.7.0
+
+Each was seen once, and none is explained.
+
+- In the simulator, a FIX session of all accounts sent an order and then a TestRequest while the other partition was paused. It waited 30 s for the reply.
+- On a very crowded host, a declined `venue open` gave only the general reason, that it did not fit the venue when it first came. A later run gave the full one. A resent call is suspected.
+- `status` called a live member `down`. The member had a loopback host name and a folder of its own.

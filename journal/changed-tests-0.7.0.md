@@ -16,6 +16,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | Test | Change |
 |---|---|
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest`, three cases of `StandbyTest` | `PayoutTest`, `PayoutLogTest` and `RivalsTest` cover the [payout log](payout-log.md). A restore beside a promoted standby used to be declined; now it claims the witness, and that site must halt and pay nothing |
+| `LineageTest`, `BadInputTest` | The venues share a witness. Each earlier one must halt and refuse a withdrawal as `superseded`, where it had to stay down. A page of a later history gets that refusal too, and not 410. Not yet reviewed |
 | `StandbyFitnessTest` | A new standby must be known to the witness, where it was the archive. The member with too little memory is the last partition's, since the order log's hold no accounts |
 | `AbsentPartitionReadTest` | Folded into `AbsentPartitionTest`. Behind the order log its cuts held nothing up, so they now cut the order log |
 | `GrowthTest` | While a new partition is down after its fork, the old one must go on, where it had to refuse. One staging waits for its event, and no longer looks every millisecond |

@@ -48,14 +48,19 @@ class LineageTest {
     @Test
     void theLastVenueHasAllThatEachBackupHeldAndNoEarlierOnePays() {
         TestCluster first = new TestCluster(
-                files.resolve("first"), "--set=funds_segment_bytes=4096", "--set=snapshot_interval_ms=300");
+                files.resolve("first"),
+                "--witness=" + files.resolve("witness"),
+                "--set=funds_segment_bytes=4096",
+                "--set=snapshot_interval_ms=300");
         clusters.add(first);
         first.upAndFund();
         Path firstBackup = workAndDie(first);
 
         // A second venue from the same backup takes this one's place.
-        kill(restore(firstBackup, "given-up"));
-        Path secondBackup = workAndDie(restore(firstBackup, "second"));
+        TestCluster givenUp = restore(firstBackup, "given-up");
+        String history = givenUp.succeed("venue show").lines().toList().get(1).split(",", -1)[1];
+        kill(givenUp);
+        Path secondBackup = workAndDie(restore(firstBackup, "second", "--supersede=" + history));
 
         TestCluster third = restore(secondBackup, "third");
         third.succeed("standby init", "--out=" + files.resolve("standby"), "--witness=" + files.resolve("witness"));
@@ -76,9 +81,16 @@ class LineageTest {
 
         for (TestCluster earlier : clusters.subList(0, clusters.size() - 1)) {
             var _ = earlier.run("up");
-            TestCluster.await(() -> earlier.succeed("status").contains("confirms nothing more"));
+            if (earlier.equals(third)) {
+                TestCluster.await(() -> earlier.succeed("status").contains("confirms nothing more"));
+                assertThat(earlier.succeed("status")).doesNotContain("leader");
+            } else {
+                TestCluster.await(() -> earlier.succeed("venue show").contains("halted"));
+                assertThat(earlier.run("withdraw", "--batch=twice", "--file=" + money)
+                                .err())
+                        .contains("superseded");
+            }
             assertThatThrownBy(() -> withdraw(earlier, Duration.ofSeconds(2))).isInstanceOf(ClientException.class);
-            assertThat(earlier.succeed("status")).doesNotContain("leader");
             kill(earlier);
         }
 
@@ -118,10 +130,10 @@ class LineageTest {
         return (cluster.succeed("trades") + cluster.succeed("ledger")).lines().toList();
     }
 
-    private TestCluster restore(Path backup, String name) {
+    private TestCluster restore(Path backup, String name, String... openOptions) {
         Invocation.in(files.resolve(name), "restore", "--from=" + backup).output();
         TestCluster restored = start(name);
-        restored.succeed("venue open");
+        restored.succeed("venue open", openOptions);
         return restored;
     }
 

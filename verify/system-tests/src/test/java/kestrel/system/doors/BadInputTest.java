@@ -164,7 +164,8 @@ class BadInputTest {
     void aPageOfAnotherHistoryIsNotContinued() throws IOException {
         for (String list : List.of("fills", "orders/closed")) {
             try (Socket socket = send("GET /v1/" + list + "?account=2&page=1-0-77 HTTP/1.0\r\n" + key + "\r\n")) {
-                assertThat(statuses(socket)).containsExactly(410);
+                // That history is later than the venue's, so it has not ended.
+                assertThat(readAll(socket)).startsWith("HTTP/1.1 503").contains("superseded");
             }
         }
     }

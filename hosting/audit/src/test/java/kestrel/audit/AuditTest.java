@@ -45,12 +45,14 @@ class AuditTest {
                 ClusterFolder.deleteTree(venue.folder.dataDir(twin));
                 venue.start(twin);
                 TestVenue.await(() -> venue.notes.contains(twin + ": the archive is whole again"));
+                awaitWhole(cluster, twin);
             }
             venue.notes.clear();
             venue.stop("settlement-0");
             flipAByteInTheFirstFile(venue.archiveDir("settlement-0").resolve("ledger"));
             venue.start("settlement-0");
             TestVenue.await(() -> venue.notes.contains("settlement-0: the archive is whole again"));
+            awaitWhole(cluster, "settlement-0");
             venue.stop("settlement-1");
 
             AuditReport report = Audit.run(venue.folder.spec());
@@ -205,6 +207,13 @@ class AuditTest {
         assertThatExceptionOfType(CommandException.class)
                 .isThrownBy(() -> Audit.run(spec))
                 .withMessageContaining("no process of the cluster answers");
+    }
+
+    /** A twin mends its log apart from its archive, and may need the other twin for either. */
+    private static void awaitWhole(RemoteCluster cluster, String twin) {
+        TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
+                .anyMatch(copy ->
+                        copy.process().equals(twin) && copy.status().wholeness().isWhole()));
     }
 
     private static void tradeUntilLogsAreTrimmed(TestVenue venue, RemoteCluster cluster) {

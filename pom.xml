@@ -27,7 +27,7 @@
     <module>frame/replication</module>
     <module>access/client</module>
     <module>access/gateway</module>
-    <module>access/doors</module>
+    <module>access/apis</module>
     <module>access/marketdata</module>
     <module>access/fix</module>
     <module>access/web</module>

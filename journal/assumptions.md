@@ -31,7 +31,7 @@ per-host archive. The move now waits.
 - **Locks** are POSIX locks, which end when the process closes any descriptor of the file. No process probes its own.
 - **`WriteQueue`.** A task takes all that was queued before it starts, and reports that end. `truncate` drains and syncs first.
 - **`SessionRequests`.** Grouped requests keep no reference to the message, and the group is decided before any call, result or closed link.
-- **`SocketThread`, `Courier`.** Frames and tasks share one ordered queue, so a raised frame limit precedes the `Welcome`.
+- **`SocketThread`, `LoopChannel`.** Frames and tasks share one ordered queue, so a raised frame limit precedes the `Welcome`.
 - **Netty** takes a wait of zero as endless, and the loop never passes it one.
 - **`Linux`, `HeapWarmer`, `CoreKeeper`.** Call numbers and offsets are right, and a wrong guess of the heap's address changes no byte.
 
@@ -62,12 +62,12 @@ None of these was the running version. The JVM's flags and the collectors' names
 | Code | Assumes | Found |
 |---|---|---|
 | `ProcessEnds` | `PF_EXITING` is 4, and is set before memory is freed and sockets are closed | It holds. A wrong answer, as from a process id of another namespace, only drops links |
-| `Chores` | A `SCHED_BATCH` thread does not displace the thread that wakes it | It holds. A thread inherits its creator's policy, so a chore must start no thread that requests wait for |
+| `BackgroundThreads` | A `SCHED_BATCH` thread does not displace the thread that wakes it | It holds. A thread inherits its creator's policy, so a chore must start no thread that requests wait for |
 | `Transport` | Every user may choose Reno | By default. `tcp_allowed_congestion_control` can forbid it, and the error is ignored |
 | `Transport` | Netty passes a raw option to `setsockopt`, and wraps a failure in `ChannelException` | It holds |
 | `Transport` | A socket that changes from BBR to Reno sends bursts at once | **Only in part.** BBR turns the socket's pacing on when the connection opens, and the change does not turn it off. Bursts are then spread by Reno's window and the round trip, and no longer by BBR's estimate. Choosing Reno before the handshake would end that; it was not timed |
-| `Crew`, `Piece` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and the piece's volatile holder the way back. `PartnerRace` runs a partner's own hand-over under jcstress |
-| `LoadingCrew` | The loop sees all that the loading threads wrote | A parallel stream's end follows its tasks. They write different rows, and claim buckets atomically |
+| `OffloadPool`, `WorkBatch` | A piece passes to a helper and back without a race | The queue's release and acquire order the way there, and the piece's volatile holder the way back. `OffloadThreadRace` runs a partner's own hand-over under jcstress |
+| `LoaderThreads` | The loop sees all that the loading threads wrote | A parallel stream's end follows its tasks. They write different rows, and claim buckets atomically |
 | `ProcessorWatch` | Other threads see its two figures | Each is volatile, and has one writer |
 
 One older assumption failed in a run. `Segments.openIfPresent` took a file that exists after a failed open to have existed during it. A twin that was

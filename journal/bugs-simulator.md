@@ -128,7 +128,7 @@ asks the successor, and ends only when every current twin has answered.
 
 | Seed | What happened | Fix | Staged by |
 |---|---|---|---|
-| 5032 at c98d009e | Each quick change of leader doubled the patience with the next, also when the leaders had really died. A death then took 1.2 s to notice, and the power failed before the dead member was marked out | Patience grows only when a leader that was given up on speaks again | `PatienceTest` |
+| 5032 at c98d009e | Each quick change of leader doubled the patience with the next, also when the leaders had really died. A death then took 1.2 s to notice, and the power failed before the dead member was marked out | Patience grows only when a leader that was given up on speaks again | `ElectionTimeoutTest` |
 | 100116 at eb9f2944, 400954 at cb04ea50 | The simulated slow disk charged each call of a task in advance, so a task begun just before the cure ended 20 s after it. Charging its writes only once left the syncs | Every call is charged, and a cure speeds up what is left | `SlowDiskTest` |
 | 775669509846 at 084178d | Open orders were listed at a cursor in the middle of the account's own sweep | Such a read waits for the request's last piece | `LongWorkTest` |
 
@@ -138,7 +138,7 @@ At dbcf7ef0, `--fix` seed 300062 left two healthy members without a leader. The 
 marking one of them in. The simulator had waited for every process to be live, and that member had said so since it caught up, two
 commits before it could vote. An operator or a readiness probe would have been misled in the same way; only the graceful stop looked
 further. Seed 587536555594, above, ended in the same state. A member is now live only once its own log says that it counts.
-Letting a joining member vote was not an option, since the other two alone hold every commit until then. `SicknessTest` stages it.
+Letting a joining member vote was not an option, since the other two alone hold every commit until then. `DegradationTest` stages it.
 
 `--fix` seed 68, at 13f8f19f and again at cb04ea50, had a leader's link narrowed to 8 KB/s, and then an election every two seconds that nobody kept.
 The first guess was that the sick leader had marked a healthy follower out. That could happen, and was fixed, but the seed still failed.

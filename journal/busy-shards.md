@@ -25,7 +25,7 @@ The first traces, on a crowded host, showed both causes:
 | Stop in the middle of an entry, and go on on another thread | Not built. It would spare the loop one entry of about 2 ms, for a second way to suspend every rule |
 | **Go by what the shard has just done** | Kept |
 
-Work is counted in bytes of output, or in orders looked at if those are more. The loop applies shards until a turn has done some 400 requests' worth, and gives the rest to three helpers (`Crew`). A shard that did so much by itself goes there at once
+Work is counted in bytes of output, or in orders looked at if those are more. The loop applies shards until a turn has done some 400 requests' worth, and gives the rest to three helpers (`OffloadPool`). A shard that did so much by itself goes there at once
 the next time. The helpers share one queue, and each piece is published as soon as it is back. This replaced the review of the load, the split by percent and the helper's own thresholds.
 
 | | Before (`a553feb1`) | With it (`2c44fbc1`) |
@@ -52,7 +52,7 @@ A wave is 125,000 trades. Each gateway reads all of them, and the generator's tw
 
 - **Short turns.** A turn took an entry from every shard before it sent or forwarded anything. Now shards with a backlog share 128 KiB a turn, and the others pass them. The share grows while the backlog lasts, since many connections need long turns.
 - **`PlainTrade`** finds a trade's numbers by where they end. Replaying a wave on a crowded host, routing took 0.82 of the time, with the same bytes. Labelled orders and fee classes take the general way.
-- **The warm-up** (`Upheavals`) did not shorten the uncross's first piece, which took 7 ms without it and 6 with it. It was kept for the one run above, in which a third fewer requests waited over 5 ms.
+- **The warm-up** (`RareTraffic`) did not shorten the uncross's first piece, which took 7 ms without it and 6 with it. It was kept for the one run above, in which a third fewer requests waited over 5 ms.
 - **A gateway's heap.** `HeapWarmer` took every young generation for 24 MiB. A gateway's has 192, so its old one was never warmed, and each huge page of a stream's growing buffer stopped its loop for up to 9 ms.
 
 **The crash's targets are missed.** With the gateway's heap warmed too (`cbb00054`), the p99 was 54 ms, and 67 with five sending threads, while other tenants took 30 and 8 s of processor time. What stands in the way:

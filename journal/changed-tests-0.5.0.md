@@ -17,11 +17,11 @@ model that did not write the changes. It read every test, fixture, checker and m
 | The audit's `LedgerCheck`, for entries marked prompt | A pair's trades may not go back to earlier terms | Stricter |
 | The same, for late entries and ledgers of earlier releases | Halts and frozen takers are not checked, and a trade may have any terms since those of the pair's last | Weaker, with reason: the audit failed on sound clusters, and an old ledger does not say which trades were late. It is the largest loss here. A trade that an earlier release made during a halt, or under outdated fees, now passes, and only [the manual](../docs/ledger.md) says so |
 | The audit's `Cut`, `History`, `RemoteCluster`, `OrderHistory` | A read ends after all that was told. A missing copy is awaited for 3 s. An order is looked for on every shard | As strict, or stricter. A copy that stays missing still fails the audit |
-| The audit's `Survey`, `AuditTest` | They wait for `hasLog()`, not `whole()` | As strict. `whole()` now includes the archive, which the audit reads itself |
+| The audit's `ClusterSurvey`, `AuditTest` | They wait for `hasLog()`, not `whole()` | As strict. `whole()` now includes the archive, which the audit reads itself |
 | The audit's `InFlight` | Its sums wrap, where they threw | As strict: the result must still equal the ledger's |
-| `OperationCheck`, the simulator's `Reckoning` | They skip the new `RoomStep` as they do `RetireBatch` | As strict. No operator makes one |
+| `OperationCheck`, the simulator's `LedgerReconciliation` | They skip the new `RoomStep` as they do `RetireBatch` | As strict. No operator makes one |
 | The simulator's `Run`, `Cluster`, `Storm` | A quarter of a batch's seeds get a drill after their storm. Half of those have an archive on each host, and those of one drill a small disk budget | As strict in its checks, with more faults. Those seeds tell other stories than before; the seeds that tests name do not get drills |
-| The simulator's `Grace` | An early gap is excused in runs with a small disk budget | Weaker, with reason: the grace is dropped while a disk is short. Only the new drill sets a budget, in about one seed of 32 |
+| The simulator's `CursorExpiryCheck` | An early gap is excused in runs with a small disk budget | Weaker, with reason: the grace is dropped while a disk is short. Only the new drill sets a budget, in about one seed of 32 |
 | The simulator's `FixGateway`, `FixEngine`, `FixFirms` | A socket can be full, and a session's exception fails the run | Stricter |
 | Mutations `header-never-mended`, `trim-too-early`, `trim-within-grace`, `whole-without-snapshot`, `refilled-disk-vouches` | They quote the new source | The same bugs, by reading. They were not run |
 
@@ -35,18 +35,18 @@ model that did not write the changes. It read every test, fixture, checker and m
 | `OnceTest`, `WebTradingTest`, `FixSessionTest`, a copy behind its cancel | `too_old`, where it was `overloaded` | As strict about the copy having no effect. But the answer is now final, and can come within the 55 s in which 0.4.0 promised none |
 | `OnceTest`, a rejection for an open order's id | `duplicate_id`, where it was `repeated`, and asked twice | Stricter |
 | `OrderTest`, a cancel behind a waiting order | The cancels come from another session | As strict. On one session it required requests to act out of order. Two new tests cover that case |
-| `DoorTest`, a key's surplus connections | They must wait, where they had to be closed | Stricter: all events, and no reconnect |
+| `ApiTest`, a key's surplus connections | They must wait, where they had to be closed | Stricter: all events, and no reconnect |
 | The gateway's `SessionTest`, a shard that was never reached | The order is placed and all its events come, where it was refused | It had stopped checking their order. **Restored** |
 | `OwnBooksTest`, a checkpoint before a denial | `bad_amount`, since the library no longer refuses for a shard | As strict |
 | `MarketDataTest`, a pair that is not known | `shard_recovering`, where it was `unknown_pair` | As strict. The door gives the final answer, which `MarketFeedTest` requires |
 | `MarketDataTest`, the audit's `TestVenue` | One asset has 8 decimals | As strict. The amounts in units are the same |
 | `WebTradingTest`, a session's old connection | Its send may fail, as it is closed at once | As strict. The assertions are the same |
 | `PlantedFaultTest` | A rewritten entry keeps the prompt mark | As strict |
-| `TapeTest`, `ReadTest` | New fields of replies are not compared | As strict for all that they compared |
+| `SessionStoreTest`, `ReadTest` | New fields of replies are not compared | As strict for all that they compared |
 | `Browser`, for the console's tests | It leaves out messages from Chromium's own pages | As strict for the console's pages, which have other addresses |
 | `FixFuzzTest` | It accepts the new type of refusal | As strict. The message must be the same |
 | `ClusterFolderTest` | The unknown version is 3 | As strict |
-| `WindowTest`, `FailoverTest`, `SubscriptionIndexTest`, `FeedTest`, `HostileClientTest`, `BrokenDoorTest`, `MarketFeedTest`, `OperatorCommandsTest`, `SicknessTest`; the fixtures `Rig`, `FakeBackend`, `FakeVenue`, `FakeClient`, `TestLog`, `Tape`, `Member`, `Invocation`, `WebClient` | New signatures, helpers and switches | As strict. No limit, seed or workload differs |
+| `WindowTest`, `FailoverTest`, `SubscriptionIndexTest`, `FeedTest`, `HostileClientTest`, `BrokenApiTest`, `MarketFeedTest`, `OperatorCommandsTest`, `DegradationTest`; the fixtures `Rig`, `FakeBackend`, `FakeVenue`, `FakeClient`, `TestLog`, `SessionStore`, `Member`, `Invocation`, `WebClient` | New signatures, helpers and switches | As strict. No limit, seed or workload differs |
 
 ## Whether the simulator still trades
 
@@ -104,7 +104,7 @@ of 0.4.0. It judged by reading, and ran only the audit's two new tests. Where it
 | `LimitsTest`, `CapacityTest`, too many remembered answers | The session loses its answers and lives on, where it had to end | Another rule, with reason: they required the bug. The same key pays, and a resend whose answer is gone must be `too_old` |
 | `CapacityTest`, the simulator's heap | 25 GiB, where it was 24 | A looser limit, with reason: it is the default heap, which grew with each balance's row. That is a recorded cost. The rates and the case of 11 GiB are the same |
 | `NettingTest` | Credits and debits are summed apart | As strict. It still names every posting |
-| `TestimonyTest` | Two members no longer outvote a later history | Stricter. It required the bug |
+| `HistoryReportTest` | Two members no longer outvote a later history | Stricter. It required the bug |
 | `EndedHistoryTest`, a withdrawal in a restore's halt | A custody key's is refused, and an operator's must succeed | Weaker, with reason: undone withdrawals must be booked before the venue opens. It narrows what 0.4.0 promised. `OperatorTest` holds the operator to every other halt |
 | `RunbookTest`, a backup from before a split | Its restore must have the trade and all five transfers, where it stopped at the fork | Stricter. It required the loss |
 | `ConsoleTroubleTest`, a gateway that is cut off | "Trading has stopped", where any error's verdict passed | Stricter |
@@ -115,7 +115,7 @@ of 0.4.0. It judged by reading, and ran only the audit's two new tests. Where it
 | `FixResumeTest`, a Logout and a hang-up | It sends 20,000 orders that are taken, not 8,000 that are rejected | As strict. The first report must still be resent, and not gap filled |
 | `AuditTest`, a moving twin | The obstacle is at `archive/ledger`, since `archive` now exists from the start | As strict |
 | `PlantedFaultTest`, `Doctored` | They follow a ledger that is read in stretches | As strict. A sound venue may also have no trade in doubt |
-| `TapeTest`, `HostileClientTest`, `OtherHistoryTest`, `DepositRoomTest`, `HeapCensusTest`; the fixtures `Rig`, `Tape`, `FakeBackend`, `FakeVenue`, `FixScene`, `ScriptedFirm`, `SimDisk` | New fields, helpers and switches | As strict. `FakeVenue` also requires that all that is available can be withdrawn |
+| `SessionStoreTest`, `HostileClientTest`, `OtherHistoryTest`, `DepositRoomTest`, `ClusterMemoryTest`; the fixtures `Rig`, `SessionStore`, `FakeBackend`, `FakeVenue`, `FixScene`, `ScriptedFirm`, `SimDisk` | New fields, helpers and switches | As strict. `FakeVenue` also requires that all that is available can be withdrawn |
 
 ### Cases of known issues that were deleted though they would still fail
 
@@ -157,7 +157,7 @@ It found no limit, seed or assertion that was loosened to let a fault of the pro
 | `Hindsight`, `Trader` | The checker goes on past a gap, with the missed events from the shards' logs. A trader that missed some has its statements left unchecked | Stricter. Such a run had no verdict on any trader |
 | `RequestMix` | An id whose fate is unknown is not used again | A narrower workload, with reason: the checker, which had stopped by then, could not tell the two requests apart |
 | `Plot`, `Scenario` | Over half of a batch's seeds get new faults, which take about half of their strikes. A quarter believe in one host | As strict in its checks, with more kinds of fault, and each old kind less often. `GrowthTest`'s four seeds with FIX are drawn so too. Seeds that once failed are not |
-| `Machine`, `Copy` | A node may stop at a file that the storm deleted in that life, or for damage after failed reads. A copy whose reads fail is not counted on | As strict. Each applies only with its new fault |
+| `Machine`, `ServiceReplica` | A node may stop at a file that the storm deleted in that life, or for damage after failed reads. A copy whose reads fail is not counted on | As strict. Each applies only with its new fault |
 | `LogAgreement` | It also reads what is written and not synced | Stricter |
 | `Batch` | `sim` fails for a missed rare path from 1,000 runs, not 200 | A looser limit, with reason: see above. No test depends on it |
 | `SeedsTest`, the seed whose FIX sessions filled the budget | It was added to a list that runs without drills, so it never had the small budget | It tested nothing of that bug. **Mended**: it runs as the command does, and requires the drill |
@@ -177,11 +177,11 @@ It found no limit, seed or assertion that was loosened to let a fault of the pro
 | `WholeCopiesTest`, an unmounted archive | `down` must fail, and stop everything, where it had to succeed | Stricter |
 | `HistoryFoldersTest`, the order of archives | Deleted with the rule that went by names | Stricter in `ArchivedLogsTest`, which goes by entries |
 | `ExtremeAmountsTest` | It also runs with tiny tables, and a client that is sent back attaches again | Stricter. A real client does so too, and the seeds and assertions are the same |
-| `DoorTest`, a door's copies | 400 orders at a cost of 250, where it had 2,000 at 24, and a control at a cost of 1 | As strict that the cost counts, which it had not shown. It no longer uses a door's real cost |
-| `TapeTest` | The new window is not compared | As strict. `TapeBudgetTest` compares it |
+| `ApiTest`, a door's copies | 400 orders at a cost of 250, where it had 2,000 at 24, and a control at a cost of 1 | As strict that the cost counts, which it had not shown. It no longer uses a door's real cost |
+| `SessionStoreTest` | The new window is not compared | As strict. `SessionStoreBudgetTest` compares it |
 | `AbsenceTest`, `LongWorkTest`, `ReleasedFoldersTest`, `StaleListingTest`, `SeedsTest` | More assertions and cases | Stricter |
-| `DoorMemoryTest`, a listing that lags | Its new pair had been listed from the start | Half of it could not fail. **Mended**: it lists one |
-| `ArchivedLogsTest`, `BatchAfterSplitTest`, `BrokenDoorTest`, `CapacityTest`, `ConsoleTest`, `DiskUseTest`, `FixTakeoverTest`, `HeapCensusTest`, `InboxTest`, `LogShipperTest`, `MetricsPortTest`, `PlacerTest`, `RationsTest`, `RevocationTest`, `SicknessTest`; the fixtures `Tape`, `FakeGroup` | New signatures, fields and helpers | As strict |
+| `ApiMemoryTest`, a listing that lags | Its new pair had been listed from the start | Half of it could not fail. **Mended**: it lists one |
+| `ArchivedLogsTest`, `BatchAfterSplitTest`, `BrokenApiTest`, `CapacityTest`, `ConsoleTest`, `DiskUseTest`, `FixTakeoverTest`, `ClusterMemoryTest`, `InboxTest`, `LogShipperTest`, `MetricsPortTest`, `PlacerTest`, `LogQuotaTest`, `RevocationTest`, `DegradationTest`; the fixtures `SessionStore`, `FakeGroup` | New signatures, fields and helpers | As strict |
 
 ### The deleted cases of known issues
 
@@ -201,14 +201,14 @@ All were found by reading, and none was seen to fail.
 | Test | The risk | State |
 |---|---|---|
 | `LostMemberTest`, the only gateway; `ReleasedFoldersTest`, a restore | They compared `unsettled`, which falls to zero only some time after a deposit or a start | They wait until nothing is unsettled |
-| `DoorMemoryTest`, reads that take turns | 1,500 lists took 4.4 s, and one that waits for 10 s is refused | 1,500 reads of balances, and 100 lists, which pass the same bounds in 1.6 s. Asking again would have hidden a lost turn |
-| `DoorMemoryTest`, a long list; `MarketDataTest`, books that outgrow their memory | They counted on every order resting, but orders are refused while a shard looks dead | They send until enough rest |
+| `ApiMemoryTest`, reads that take turns | 1,500 lists took 4.4 s, and one that waits for 10 s is refused | 1,500 reads of balances, and 100 lists, which pass the same bounds in 1.6 s. Asking again would have hidden a lost turn |
+| `ApiMemoryTest`, a long list; `MarketDataTest`, books that outgrow their memory | They counted on every order resting, but orders are refused while a shard looks dead | They send until enough rest |
 | The same `MarketDataTest` | Its feed would end for another reason if the transfer lane took over 2 s to answer | It waits for the lane first |
 | `MarketFeedHistoryTest` | Its server took one connection at a time, and the feed dials again after 0.5 s | It serves them side by side |
 
-Another model checked the change to `DoorMemoryTest.readsOfManyStreams…`. With 100 lists it no longer showed that a list gives its place back. As that model advised, it now makes three such rounds.
+Another model checked the change to `ApiMemoryTest.readsOfManyStreams…`. With 100 lists it no longer showed that a list gives its place back. As that model advised, it now makes three such rounds.
 
-A third model read what the others had not, up to `22cb89c6`. `FreezeTest` and `DoorMemoryTest`, which lost lines after their review, are stricter.
+A third model read what the others had not, up to `22cb89c6`. `FreezeTest` and `ApiMemoryTest`, which lost lines after their review, are stricter.
 The checker's `DirectChecker`, `PairStage`, `ParallelChecker` and `Workspace` are as strict: they only pass on the size of a piece.
 
 ## The fourth review
@@ -221,9 +221,9 @@ A fourth model, which wrote none of them, read the changes from `22cb89c6` to `b
 | Its new `LateRejects` | The `too_late` of a cancel or replace that had no answer at a Logon is put back in its place | As strict as the manual. Nothing is dropped, the pair's other events keep their order, and a request that gets no answer still fails the run. Answers pass the held events. It does not check that the gateway asked for that request's copy |
 | `TimerAnswerTest` | It only gained lines. Two of its new tests first required a late copy's first answer, and now require `stale` | Another rule, with reason: [they required a false answer](bugs/copy-of-a-timers-call-is-told-that-it-acted.md). The answers are still exact, the checks of the orders are the same, and a new test requires the first answer of a copy that changes nothing |
 | `FixReversalsTest`, `FullBudgetTest`, `ArchivedLogsTest` | Helpers, comments and more cases | Stricter |
-| `BrokenDoorTest`, `DoorMemoryTest`, `DoorsTest`, `HeapCensusTest`, `ReadTurnsTest`; the fixtures `Tape`, `TestVenue`, `earlier.py` | New signatures and options, whose defaults are the old values | As strict |
+| `BrokenApiTest`, `ApiMemoryTest`, `ApiServersTest`, `ClusterMemoryTest`, `ReadTurnsTest`; the fixtures `SessionStore`, `TestVenue`, `earlier.py` | New signatures and options, whose defaults are the old values | As strict |
 | The case `fix-session-with-a-full-tape-stays-stuck` | It requires every cancel within three Logons, where it required 1,000 in one. A gap counts as not staged | Stricter in what must come, and looser in when |
-| The deleted cases `fix-trade-cancel-takes-a-like-later-order-for-its-own` and `lists-stuck-on-a-partition-refuse-anothers` | `FixReversalsTest` and `AbsentPartitionDoorTest` stage the same | The first is stricter. The second requires the list to come before the stuck ones end, where the case gave it 5 s. Neither case was run again here |
+| The deleted cases `fix-trade-cancel-takes-a-like-later-order-for-its-own` and `lists-stuck-on-a-partition-refuse-anothers` | `FixReversalsTest` and `AbsentPartitionApiTest` stage the same | The first is stricter. The second requires the list to come before the stuck ones end, where the case gave it 5 s. Neither case was run again here |
 
-It found no race in the new tests. Most run on simulated time, or on none. `AbsentPartitionDoorTest` needs one list answered before the stuck ones time out, which leaves it seconds.
+It found no race in the new tests. Most run on simulated time, or on none. `AbsentPartitionApiTest` needs one list answered before the stuck ones time out, which leaves it seconds.
 The new test in `BackupTest` does not wait for `funds-2` to catch up, but a lag only adds rows to a list in which it looks for three.

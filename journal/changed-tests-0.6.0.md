@@ -16,7 +16,7 @@ read the tests, checkers and planted bugs that have lost or changed lines since 
 | `Trader` | It keeps a checkpoint once it has heard a report | As strict. Reports come once only across a checkpoint, and early checkpoints are now tried too |
 | `Operator`, `Plot`, `FixBooks`, `ModelTest` | Stops under a lease, a drill of timers, totals against the ledger, a learner | Stricter |
 | `replication.pml`, `ReferenceShard` | Maintenance and a learner; auctions and totals | As strict: every earlier assertion and step remains |
-| `Copy.isSound` | [A copy whose snapshots were deleted is not sound](bugs/simulator-takes-a-copy-with-no-snapshot-for-sound.md) | The reviewer's own change, checked by another model. It gives up only some runs with two bad copies, and requires one more repair |
+| `ServiceReplica.isSound` | [A copy whose snapshots were deleted is not sound](bugs/simulator-takes-a-copy-with-no-snapshot-for-sound.md) | The reviewer's own change, checked by another model. It gives up only some runs with two bad copies, and requires one more repair |
 | `RandomHistoriesTest` | It need not reach `BREAKER` or `AUCTION` | As strict for every earlier outcome |
 
 ## Tests
@@ -74,7 +74,7 @@ A model that wrote none of them read their changes to fault tests and checkers.
 | `b062a4cf` | Retries get `not_received` | They follow the rule that no retry acts. `WebTradingTest` had become weaker, and would have passed without its cancel. **Restored**: a retry with no cancel, and a first sending after its cancel |
 | `578961b6` | The load generator no longer reorders late rejects. `FixMemoryTest` has shorter names, and lost the case of a table that is gone | The first is stricter. The second was weaker, since a session that kept all of the shorter names stayed within 12 MiB. **Its budget is now 4 MiB**; the session's own reports need over 1 |
 | `c9149059` | The simulator reads logs through `Program` | As strict: the same comparisons, moved |
-| `80aae14e` | The case of waiting reads was deleted | It never showed its bug reliably. `DoorMemoryTest` holds the bound that replaced it, but nothing checks the collector's pauses |
+| `80aae14e` | The case of waiting reads was deleted | It never showed its bug reliably. `ApiMemoryTest` holds the bound that replaced it, but nothing checks the collector's pauses |
 
 ## After `a553feb1`
 

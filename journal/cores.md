@@ -62,7 +62,7 @@ to keep it awake gained nothing.
 **What that broke.** To make room for the writers, the share of cores that may be claimed went from 60% to 80%. With two partitions on
 16 cores, the claims then left three cores for 30 other busy threads, which waited 70 to 95% of the time, while writers used 8% of theirs.
 Offered 1.8 million a second, the cluster answered 328,000; five partitions on 32 cores collapsed likewise. Now a full host takes back
-the cores that are little used (`Tenancy`), and the same run answered 1.57 million.
+the cores that are little used (`CorePolicy`), and the same run answered 1.57 million.
 
 ## The rules, as built
 

@@ -20,7 +20,7 @@ Besides, each session stopped for 2 to 20 ms about once a second, to write its w
 ## What changed
 
 1. **Requests marked `once` take the straight path.** A block of fields knows its tags as two bit sets, so asking for an absent field, or whether all are allowed, reads no bytes.
-   A cancel's target and an order's mark are fetched ahead with the rest. Receipts are filed each millisecond. `StraightPathTest` holds both paths to the same bytes.
+   A cancel's target and an order's mark are fetched ahead with the rest. Receipts are filed each millisecond. `FastPathTest` holds both paths to the same bytes.
 2. **A busy session restates its table a few rows in each block.** The store is trimmed to that point only once a record says that all rows have been written. A session that is short of room still does it at once.
 3. **`bench` uses five sending threads** for these APIs at high rates.
 

@@ -74,12 +74,12 @@ which a rolling upgrade needs anyway until it is finalized.
 
 ## The straight path
 
-`Admission.acceptIfPlain` only ever accepts. On any doubt it returns with no effect, and the general path gives the answer, so the order of the checks and their reasons stay in one place. It calls the same rules.
+`Admission.tryFastPath` only ever accepts. On any doubt it returns with no effect, and the general path gives the answer, so the order of the checks and their reasons stay in one place. It calls the same rules.
 What is alike for a whole group, such as pressure, room and the clock, is checked once by `isCalm`, and again after each request that took the general path. Market orders, `fok` and requests with options take that one.
 
 Followers have no second path. They check nothing, and gain from the same cheaper changes to the state.
 
-`StraightPathTest` plays random traffic and disturbances through both paths, and compares every byte of the batches and replies. We took 11 of the path's conditions out, one at a time. It missed two at first, since its books and
+`FastPathTest` plays random traffic and disturbances through both paths, and compares every byte of the batches and replies. We took 11 of the path's conditions out, one at a time. It missed two at first, since its books and
 backlogs never filled, and now catches all. It does not cover fences, pauses or overdue expiries, which have their own stories.
 
 ## What did not help

@@ -22,7 +22,7 @@ the venue, so such a request is refused until an operator has kept its key and o
 ## A cursor that is ahead
 
 A gateway that is behind another sees the same thing as one whose log has been lost, so a timeout would end healthy clients during a pause.
-`Horizon` asks funds how far the shards have got, behind the barrier that already covers every report told. The client gets no `ready`
+`CursorHorizon` asks funds how far the shards have got, behind the barrier that already covers every report told. The client gets no `ready`
 meanwhile, for up to two seconds.
 
 ## What to archive

@@ -53,8 +53,8 @@ Of the time by which syncs exceeded twice their median, in a run of `dcbb7902` o
 ## Gentle reads and writes
 
 The archiver wrote a mebibyte and then synced it. It, the scrubber and the indexers also read through the page cache, and these machines read ahead by 8 MiB, in requests of up to 4 MiB, on a disk with one queue.
-With `GentleIo`, such threads ask for exactly the next 64 KiB before they read it, and wait for each 64 KiB that they write. Pieces get at most half of a thread's time, so a backlog still clears on a disk with a long latency.
-`GentleIoTest` shows that nothing is then read ahead, and fails without the change.
+With `PacedIo`, such threads ask for exactly the next 64 KiB before they read it, and wait for each 64 KiB that they write. Pieces get at most half of a thread's time, so a backlog still clears on a disk with a long latency.
+`PacedIoTest` shows that nothing is then read ahead, and fails without the change.
 
 Direct writes were not chosen, since they pad the last block, and three members may grow one file of the archive. Direct reads would pass by pages that are cached.
 

@@ -52,7 +52,7 @@ The three changes of about 2% are each at the noise of one run, and were kept be
 "All" has the three dropped changes too. The build that was kept was not timed again, nor was a leader's kill on an idle machine. Cores are those of the loops, the machines and the log writers.
 
 **The median fell by 11 to 18%. The p99 did not clearly move, and processor time at 600,000 fell by only 1%.** Bursts set the p99, and so the cost of a request does. At 600,000 the clients already
-gather for 300 µs and `Thrift` spaces the batches, so few packets were left to save.
+gather for 300 µs and `BatchPacer` spaces the batches, so few packets were left to save.
 
 `Capacity` also compared two equal descriptions of the heaps field by field in every round, which was 3.7% of the decider in the profile. It now keeps the newer object. That was not timed by itself.
 

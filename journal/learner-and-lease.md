@@ -2,7 +2,7 @@
 
 ## The learner
 
-A standby site must copy the funds log, and must never slow the first site or fill its disks. A new partition's members already copied a log, inside `Newcomer`, so that part became `Learner`.
+A standby site must copy the funds log, and must never slow the first site or fill its disks. A new partition's members already copied a log, inside `NewPartitionMember`, so that part became `Learner`.
 
 | Option | Why not, or why |
 |---|---|
@@ -16,7 +16,7 @@ A standby site must copy the funds log, and must never slow the first site or fi
 | Read the archive itself | Another site may not reach it, and each host may have its own |
 | A member reads its archive for it | Chosen. The ledger is served so already, and it took one constant. Lanes still take a snapshot |
 
-`Newcomer` still pins. From the fork on no snapshot can stand in for the entries, and the archive can be switched off. It takes a snapshot if it is over 1 GiB behind, since a log from a split that was called off
+`NewPartitionMember` still pins. From the fork on no snapshot can stand in for the entries, and the archive can be switched off. It takes a snapshot if it is over 1 GiB behind, since a log from a split that was called off
 could otherwise replay a month of archive. That limit is a guess, and no test reaches it.
 
 `LearnerTest` gives storms a learner that loses power for as long as the storm lasts. In 60 seeds each ended with the members' checksum. Without the archive it never catches up.

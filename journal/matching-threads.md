@@ -19,7 +19,7 @@ thread's processor time. Two copies of one build then differ by up to 3%. All bu
 |---|---|
 | Whole twins on each of several loops | Not built. Links, logs and snapshots belong to one thread, and gateways would need a link to each loop |
 | A partner that appends to the log itself | Not built. The log's cache is read by the loop in every turn |
-| **Copy the input into a `Piece`, apply it anywhere, append on the loop** | Kept. Two copies, of 13 and 22 bytes a request. One path, with or without a partner |
+| **Copy the input into a `WorkBatch`, apply it anywhere, append on the loop** | Kept. Two copies, of 13 and 22 bytes a request. One path, with or without a partner |
 | Awaited shards side by side | Not built. By estimate, each of three processes needs 0.4 ms for its third of a burst, which funds takes longer to decide |
 
 One task carries the pieces of all standbys, up to 128 KiB, so there is one hand-over for each delivery. Less than 1 KiB is applied
@@ -52,7 +52,7 @@ At 30,000 a second a cluster already used a third to two thirds of the time that
 it holds: a wake, a read and two or three sends in each process. So the spacing of batches matters more than anything here.
 
 - **Streams are stepped when they have news**, and all of them every 10 ms. A subscription is passed over while its gate is shut.
-- **A busy client gathers** for up to 150 µs, from 90,000 requests a second (`Gathering`). At 200,000 a second, in simulated time, a message
+- **A busy client gathers** for up to 150 µs, from 90,000 requests a second (`RequestBatcher`). At 200,000 a second, in simulated time, a message
   holds about 30 requests in place of one. A gap of 40 µs had [saved nothing](bursts.md#what-did-not-help). The default traffic has 75,000
   a second on each connection, and is not held.
 - **The health tick** took up to 0.4 ms of each loop twenty times a second. About half was in streams, which are now loops.

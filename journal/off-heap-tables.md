@@ -34,7 +34,7 @@ Each row is that change alone, as a share of the time before it, by `time-machin
 | The same, *idle*, three runs | 0.96 | 0.93 | 0.98 | 0.90 | |
 | Addresses are worked out for a whole group, a session remembers its block of answers, and a lock without a carry is two additions | 0.94 | 0.99 | 1.01 | 1.00 | 0a5d2e53 |
 | A pass for each cache line of a row | 0.92 | 0.94 | 1.02 | 0.91 | ac31effa |
-| A key's rights are checked once for each run, and the search for a free id starts from the lookahead's bucket | 0.93 to 1.01 | | | | `StraightPath` |
+| A key's rights are checked once for each run, and the search for a free id starts from the lookahead's bucket | 0.93 to 1.01 | | | | `FastPath` |
 | Every access through a handle is checked | 1.02 | 1.01 | 1.00 | 1.00 | ae82116c |
 
 The third was found by timing the loop itself. An order's row can span three lines, and three loads in one turn took 55 ns a row. Three passes of one load took 18, and two loads in one turn 14. We do not know why.

@@ -36,5 +36,5 @@ The plan was to use no clock at all, and that last check does. No number relates
 
 ## What stayed
 
-- `CopyClock`, which gives a FIX resend that bound.
+- `RetryClock`, which gives a FIX resend that bound.
 - `Request` is still one class. Its public fields are the Java client's API, so splitting it into terms, identity and decision would break programs and give them nothing.

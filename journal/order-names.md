@@ -12,7 +12,7 @@ The aim was that each event should carry all that a report needs.
 | `TargetNames` | The `OrigClOrdID` that a reject must repeat. The logs had only its hash | Gone. The cancel carries the text as a tagged field, unless it is just the target's number |
 | `NamelessRejects` | Holding a reject until a resend brought a name that was lost with its gateway | Gone, and so is the exception that a `too_late` could come out of order, and `bench`'s code for that. `EarlierRejects` sends what 0.5.0 still owed |
 | `EndedOrders` | The whole state of 2,048 ended orders, and the status of 131,072 | Only the status. A duplicate's reject asks funds for the state |
-| `PassingNames` | Cancels that name a replace which is pending, or was turned down | Stays |
+| `TransientClOrdIds` | Cancels that name a replace which is pending, or was turned down | Stays |
 | `SentOrders` | Whose a missed fill is, after a gap | Stays |
 
 ## Why three stay
@@ -38,4 +38,4 @@ Two more ways to drop a table were worked through, and not built.
 - **Funds could list a session's unreported orders itself**, in place of `SentOrders` and the wait for their record. But the list would live in each partition of the session's accounts, outlast the session's eviction,
   follow a split, and be missing at a Logon while its partition is away. It moves the work to the one thread that limits FIX.
 - **Funds could know a request by its `MsgSeqNum` alone.** That would replace the origin and half of `ResendCutoffs`. It saves no receipt, since `duplicate_id` and a status request find a cancel by its `ClOrdID`.
-  `CopyClock` would stay too: only time relates a resend to another session's mass cancel, and the manual calls a copy `stale` after 50 seconds.
+  `RetryClock` would stay too: only time relates a resend to another session's mass cancel, and the manual calls a copy `stale` after 50 seconds.

@@ -115,7 +115,7 @@ third, which printed the Logouts, was stopped before it. Why the first confirmat
 The session should stop taking reports and orders while it is over its limit. So the independent checker has not seen the doors at the full rate in this release.
 
 **A partition without a leader holds up the others' clients.** With two members of partition 1 killed, about half of the HTTP requests for accounts of partition 0,
-cancels included, ended as 504. With partition 0 down, every request is `not_ready` once the lease has ended. `SicknessTest` kills only
+cancels included, ended as 504. With partition 0 down, every request is `not_ready` once the lease has ended. `DegradationTest` kills only
 partition 1 and looks only at the next two seconds, so it sees neither. The manual now says both.
 
 ### Found in the checks
@@ -194,7 +194,7 @@ Each was changed after it had failed. All four had a second review.
 
 ### Changes to existing tests since 0.3.0
 
-None hides a failure. The scenarios `giant-sweep` and `largest-calls` are as they were. These are stricter: `SicknessTest` and `chaos leaderless-partition` take either partition away and outlast the lease,
+None hides a failure. The scenarios `giant-sweep` and `largest-calls` are as they were. These are stricter: `DegradationTest` and `chaos leaderless-partition` take either partition away and outlast the lease,
 an illness in the simulator can again meet a member that is marked out, and `FixFailoverTest` has its 40 seeds again. These lose something for a reason:
 
 - `SettlementMachineTest` lost the cases in which an order locks more than is free or a request is lost, and locked money may now be withdrawn or overspent as far as settlement can tell. Settlement

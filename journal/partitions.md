@@ -94,22 +94,22 @@ The order machine's state is a few numbers for each source: its last S, whether 
 |---|---|
 | **Reads.** `Barriers` waits until a shard's watermark reaches the barrier's S. A fill that was told before the read may have O > S, if another partition's clock is ahead | The barrier takes the O of its batch, from the receipt. That batch is ordered after all that was committed there when the read came. `requestWatermark` then only asks for a seal, since every batch is ordered. A read costs a commit more |
 | **A deposit taken twice.** `BatchKeeper.search` reads the ledger through `stampFloor() + 1`, to get past a retirement. The retirement's O may be later | It reads through the O of the batch that holds it |
-| **Cursors.** `ReadProgress` gives `stampFloor()` as the transfer lane's stamp, and `Horizon` calls a client's cursor false if it is ahead of that | It gives the barrier's O. `FillsAllowed` stays right, since its floor is read after a barrier, and is past every result taken. `ReadPlaces` gives a place to start from, which becomes the last O heard of |
-| **Tools.** `ToldStamp` and `Survey.committedStamp` take the partitions' stamps, and `Inspector.demand` lifts idle ones | A told result is in the order log, so its members alone answer `ASK_LAST_STAMP`, and `trades` works while a partition is away. A told *transfer* may be unordered, so each partition that answers also gives its last S, and the tool waits for that receipt. Only tools still send `DEMAND` |
-| **Listings.** Partition 1 accepts an order on a pair whose listing is committed in partition 0, and not ordered yet | A partition takes a version of the venue only once it has the receipt of partition 0's batch. Gateways may know earlier, which `VenueLag` already turns into `not_ready`. As a check, the order leader holds back a batch whose `Reliance.FIRST` it has not ordered; the first batches of a new venue wait in the same way |
+| **Cursors.** `ReadProgress` gives `stampFloor()` as the transfer lane's stamp, and `CursorHorizon` calls a client's cursor false if it is ahead of that | It gives the barrier's O. `FillsAllowed` stays right, since its floor is read after a barrier, and is past every result taken. `ReadPlaces` gives a place to start from, which becomes the last O heard of |
+| **Tools.** `ToldStamp` and `ClusterSurvey.committedStamp` take the partitions' stamps, and `Inspector.demand` lifts idle ones | A told result is in the order log, so its members alone answer `ASK_LAST_STAMP`, and `trades` works while a partition is away. A told *transfer* may be unordered, so each partition that answers also gives its last S, and the tool waits for that receipt. Only tools still send `DEMAND` |
+| **Listings.** Partition 1 accepts an order on a pair whose listing is committed in partition 0, and not ordered yet | A partition takes a version of the venue only once it has the receipt of partition 0's batch. Gateways may know earlier, which `VenueLag` already turns into `not_ready`. As a check, the order leader holds back a batch whose `PartitionDependencies.FIRST` it has not ordered; the first batches of a new venue wait in the same way |
 | **An operator's "done".** A halt is done when every partition has committed it. Orders from before it may be ordered later | `VenueEcho` waits for the receipt. An absent partition counts as having taken it once `AWAY` is ordered, since all that it sends later is `LATE` |
 | **Late orders.** An acknowledged order may be ordered an hour late | A shard ends a new order or a replace in a slice that is `LATE` by over a second, untraded, as `too_late_to_match`. Cancels, removals and transfers always apply. Shards also hold each order to its pair's state, which they already know, so a halt is exact, and the audit can check what it now has to leave in doubt. An order that was acknowledged while the *order log* was away is not late: its leader adds `LATE` only for a source that is away, or that is that far behind the others |
 | **`valid_until`** is judged by funds, and a second's lateness could pass it | It is already so for a shard that restarts. The manual says that a request which was accepted in time stands |
 | **`RESUME`.** Only the partition of an entry's stamp sends it (`EffectWriter`), so a dead one was thought to strand the others' requests | By reading, it does not. Any slice makes a shard go on, and the entry then has *that* slice's partition, which resumes in its turn. So each partition with a request in the queue has a chain of its own. Only the dead one's own sweep rests until the next slice, and nothing can trade past it. `AWAY` takes the low byte of a present partition, so that its work is resumed. The simulator must show both |
-| **`couldServe`** and `Newcomer` test that a log's last stamp has its own partition | They are for partitions. The order member has no such test, so it must not be a `Replica` with flags |
-| **Splits.** A fork's 500 ms head start, and the marker in each slice, exist for the merge | The order leader opens the new source when it orders the fork, and the lanes never know. The head start goes, and with it most of the 571 ms pause. `Heirs` counts results and needs no stamps. A split of a venue with one partition first adds the order group, and hands over |
+| **`couldServe`** and `NewPartitionMember` test that a log's last stamp has its own partition | They are for partitions. The order member has no such test, so it must not be a `Replica` with flags |
+| **Splits.** A fork's 500 ms head start, and the marker in each slice, exist for the merge | The order leader opens the new source when it orders the fork, and the lanes never know. The head start goes, and with it most of the 571 ms pause. `SplitInFlight` counts results and needs no stamps. A split of a venue with one partition first adds the order group, and hands over |
 | **Ownership in feedback.** A leader must not take results under an older listing than theirs | Unchanged: the fork is in its own log, and results are due only after a later commit |
 | **Disk.** An absent partition pins the shards' logs and the ledger, which is back-pressure by design | Isolation lasts until `disk_full`: about 20 minutes at the peak with the default budget, by the estimate that this plan started from. Step 7 measures it, and `status` shows the time left |
 | **Back-pressure.** The order log is slow or away while partitions go on acknowledging | A leader refuses new orders as `overloaded` beyond 32 MiB unordered, as it does for uncommitted bytes, and as `shard_unavailable` once the order group has had no leader for two timeouts. That is today's `isMatchingStalled`, with another cause |
 | **One source's backlog.** A partition that returns has up to that much waiting | The order leader takes its sources in turn, by bytes |
 | **Reads while the order log is away.** `ToldResults` lets them pass a stalled merge today | They wait, as for a dead shard. `ToldResults` and `LaneReaders` go |
 | **Partition 0 is away** | The others trade. Operators' actions, replacing twins and the fee account wait |
-| **FIX sessions** are stored by their name (`RemoteTape.partitionOf`), so healthy accounts would lose theirs | A new session is stored in the partition of its key's first account. An old one stays where it is until its next sequence reset. Logon asks only the partitions of its accounts |
+| **FIX sessions** are stored by their name (`RemoteSessionStore.partitionOf`), so healthy accounts would lose theirs | A new session is stored in the partition of its key's first account. An old one stays where it is until its next sequence reset. Logon asks only the partitions of its accounts |
 | **The order log loses two members** | Its entries are choices, and cannot be made again. `Salvage` treats it as a damaged partition: it keeps the survivor's log, and cuts all others at its last stamp. Unordered batches within the cut are ordered afresh, as `LATE` |
 
 ### Stranded orders
@@ -136,7 +136,7 @@ After a cold start a leader logs no `AWAY` until it has heard from every source,
 ### Backups, restores, the audit and the standby
 
 - **Backup.** It takes a stamp T that the order log and every partition have committed, and all logs up to T. Unordered batches are in it, and are ordered after a restore.
-- **Restore.** The archives end at different times. Take the longest prefix of the order log whose cursors every partition's archive covers; let T be its last stamp. Keep each partition up to its first batch that relies on a result after T. `Reliance.ALL` says that already.
+- **Restore.** The archives end at different times. Take the longest prefix of the order log whose cursors every partition's archive covers; let T be its last stamp. Keep each partition up to its first batch that relies on a result after T. `PartitionDependencies.ALL` says that already.
 - **Audit.** It cuts each partition before its first batch with slices that is unordered at T, so `InFlight` learns nothing new. It gains one check: each order entry equals its source's slices, and the cursors have no gap.
 - **The standby** follows K + 1 logs, and is promoted at the cut that a restore would take.
 
@@ -159,10 +159,10 @@ Each step lands by itself. Until step 6 only the simulator and tests can make an
 
 | Step | What | Shown by |
 |---|---|---|
-| 1 | Split `Replica` into what any member of a replicated log does and what a funds partition adds. `LogPlayer`, `VenuePublisher` and `VenuePlanner` are out already. The hand-over, the archive, the fence and `Triage` are still to be shared | The existing tests |
+| 1 | Split `Replica` into what any member of a replicated log does and what a funds partition adds. `LogPlayer`, `VenuePublisher` and `VenuePlanner` are out already. The hand-over, the archive, the fence and `FailureDetector` are still to be shared | The existing tests |
 | 2 | `Role.ORDER`; the order member, its machine and `Orderer`; the stream of slices without bodies; pins; `Wiring` | The simulator, with failovers of the order leader. Planted bugs: a doubled batch, a skipped one |
 | 3 | Receipts: `Barriers`, `BatchKeeper`, `ReadProgress`, `VenueEcho`, taking a venue, passing a result's stamp, back-pressure | The simulator with wrong clocks. Planted: a barrier on S |
-| 4 | `ToldStamp`, `Survey`, the audit; backup, restore, `Salvage` | System tests, with a partition that is behind at the cut |
+| 4 | `ToldStamp`, `ClusterSurvey`, the audit; backup, restore, `Salvage` | System tests, with a partition that is behind at the cut |
 | 5 | `LATE`, `GUARD`, `AWAY` in the order leader and the shards; the outcomes in every API and in the checker | The simulator: no guarded order trades after its time. `ReferenceShard` |
 | 6 | `HANDOVER`; splits; `init` and opening make the group. Delete `DEMAND` between partitions, the head start, `ToldResults`, `LaneReaders` and `MARK_NANOS` | Every release's folders and backups, with a kill at each step |
 | 7 | FIX sessions by account; `chaos lose-partition` and `lose-zone`; leaders spread over zones; the pace of links | The promise check, and timings on separate machines |

@@ -48,7 +48,7 @@ a settlement that takes only trades.
 | 500; 400; 300 (kept) | 5.8 | 2.6 / 7.3 |
 
 Bursts set the p99 and are not held back, so only the median pays. `Cadence` had [spaced batches before](funds-threads.md#spacing-batches-out) and saved 6%. It left the machine's rounds and the clients'
-packets as small as they were. `Thrift` acts only where the leader does not poll, since a polling loop uses its core anyway. So a default cluster on a large host is not affected.
+packets as small as they were. `BatchPacer` acts only where the leader does not poll, since a polling loop uses its core anyway. So a default cluster on a large host is not affected.
 
 **The target of 60% is missed.** `cb4fad6` was not run on that machine. Against its 8.1 cores on another Zen 3, 5.8 is about 70%. What remains: matching 1.5, the funds machines 1.1, the funds loops 1.1,
 gateways 0.8, snapshots 0.5 and log writers 0.4.
@@ -79,4 +79,4 @@ More sending threads would be quicker still, but would change the default traffi
 ## Races
 
 `verify/races` runs four hand-offs under jcstress: a loop and its partner, a log and its writer, a machine and its snapshot, and the threads that index a table. Taking the fence out of
-`PartnerThread.run` made the first fail, and reading a chunk's saved rows before copying it made the third fail. The queues between socket threads are the JDK's and Netty's, and have no race of their own here.
+`RealOffloadThread.run` made the first fail, and reading a chunk's saved rows before copying it made the third fail. The queues between socket threads are the JDK's and Netty's, and have no race of their own here.

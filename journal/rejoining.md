@@ -47,7 +47,7 @@ My first version had A compare logs before it voted. Under load the third member
 
 **The cost.** In maintenance a restart of the keeper waits for A, where with A out it would not. So the phase ends after `maintenance_ms`, five minutes, which covers a reboot. And from the yes until A is back, trading needs the keeper.
 
-Recovering on one word also helps a member that is out. Beside a narrow link it waited over a second for the second answer, and in one story missed the 2 s that `SicknessTest` allows for counting again.
+Recovering on one word also helps a member that is out. Beside a narrow link it waited over a second for the second answer, and in one story missed the 2 s that `DegradationTest` allows for counting again.
 
 ## The lease
 

@@ -88,7 +88,7 @@ The loops are half of that: funds 1.2, matching 1.1 with its books, and gateways
 | | Cores | p50, µs | p99, µs | |
 |---|---|---|---|---|
 | The leader sleeps through small messages until its next round (`b97e2327`) | +0.03; +0.04 | +51; -17 | +176; -279 | Taken out |
-| `Thrift` keeps batches 1 ms apart, and not 0.6 | -0.46; -0.50 | +234; +255 | -111; -78 | Not taken: 7% of the time for 11% of the median |
+| `BatchPacer` keeps batches 1 ms apart, and not 0.6 | -0.46; -0.50 | +234; +255 | -111; -78 | Not taken: 7% of the time for 11% of the median |
 
 **Wrong guess:** that waking the leader for each packet cost half a core. Its timers and workers may wake it so often that few signals were left to save.
 

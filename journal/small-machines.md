@@ -178,7 +178,7 @@ Not measured: 2 cores, funds on 8 cores, and T17.
 ## The paces, as built
 
 Each batch wakes a dozen threads. So from about 400,000 requests a second, a leader that does not [poll](../docs/storage.md) keeps batches up
-to 0.6 ms apart, unless a thousand requests wait (`Thrift`). On one host, one follower feeds the awaited twins, and is sent to first. The other feeds the standbys, and hears of a commit up to 2 ms later.
+to 0.6 ms apart, unless a thousand requests wait (`BatchPacer`). On one host, one follower feeds the awaited twins, and is sent to first. The other feeds the standbys, and hears of a commit up to 2 ms later.
 
 A busy loopback link between two of the cluster's processes moves to shared memory, unless it uses TLS (`MemoryPipe`). Its socket stays, to wake a reader that sleeps
 and to tell of the peer's end. The memory is read only within 20 ms of such a signal, so cutting the socket still cuts the link. Clients always use sockets.

@@ -26,7 +26,7 @@ These stay in `6e830f02`. The gains are that tree's own figures.
 |---|---|---|
 | [Shared-memory links](shared-memory-links.md) | 60 µs of the median | Nothing at the p99, and nothing across hosts |
 | [Receipts written once](receipts.md#written-once) | 13 to 19% of the leader's time for FIX and WebSocket | Its leader cannot write 0.6.0's receipts, so it cannot roll |
-| FIX's `Baseline`, `Aliases`, `StoreSearch` and `TapeDirectory` | A third of the log's bytes for a FIX session | 0.6.0 has its own search, and new rules for room |
+| FIX's `Baseline`, `Aliases`, `StoreSearch` and `SessionStoreDirectory` | A third of the log's bytes for a FIX session | 0.6.0 has its own search, and new rules for room |
 | [Going on from one surviving member](healing.md#two-members-are-lost) | Spares some restores | Its proof rests on rules that 0.6.0 replaced |
 | [A limit on the streams of one account](bugs/a-keys-crowd-slows-its-gateway.md) | Bounds a crowd | It breaks documented use |
 | A shorter manual, and that tree's figures and checks | About 300 lines | They predate 0.6.0's corrections |

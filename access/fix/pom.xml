@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>exchange.kestrel</groupId>
-      <artifactId>kestrel-doors</artifactId>
+      <artifactId>kestrel-apis</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

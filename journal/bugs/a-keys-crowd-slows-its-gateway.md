@@ -13,8 +13,8 @@ A door says what its copies cost when it subscribes. A feed whose lookups have p
 With cores to spare (`nice -n -10` on a crowded host) the other key's orders took 3.6 ms, against 136 before. The prices are fixed, so they protect less where the doors' threads
 get a fraction of a core: at five times the host's cores, the same run gave 57 to 217 ms.
 
-**Since then** a key earns its copies and sendings more slowly while other programs keep the gateway's loop from its core, down to a sixteenth (`CrowdClock`). That is shown only in the simulated world, by
-`DoorTest.aGatewayThatWaitsForItsCoreWakesSurplusConnectionsMoreSlowly`. On real processes the case did not show its bug before the change, with up to five busy programs for each core, and with more crowding its control failed too.
+**Since then** a key earns its copies and sendings more slowly while other programs keep the gateway's loop from its core, down to a sixteenth (`FanOutClock`). That is shown only in the simulated world, by
+`ApiTest.aGatewayThatWaitsForItsCoreWakesSurplusConnectionsMoreSlowly`. On real processes the case did not show its bug before the change, with up to five busy programs for each core, and with more crowding its control failed too.
 
 **It was still there.** The case (in `verify/known-issues` at `5cbe327c`) showed it when the gateway had many threads and few cores: under `taskset` on three cores, beside 15 busy loops, with `KESTREL_JAVA_OPTIONS=-XX:ActiveProcessorCount=32`. Without that option it showed in none of some fifteen runs.
 The other key's median in ms, which was 8 to 23 before the crowd came, and 42 in the one control:
@@ -22,7 +22,7 @@ The other key's median in ms, which was 8 to 23 before the crowd came, and 42 in
 | | |
 |---|---|
 | 0.5.0 | 348, 469, 166, 506 |
-| With `CrowdClock` | 21, 1,129, 32, 562 |
+| With `FanOutClock` | 21, 1,129, 32, 562 |
 | That clock braked to a sixteenth by any wait | 1,473, 21, 1,426 |
 | In place of that, a crowd looks for a better gateway a sixteenth as often | 797, 28 |
 | Both (`cfdc38f2`, branch `crowd-pacing`) | 322, 148, 37 |
@@ -47,4 +47,4 @@ That work showed the bug only with a gateway held to three cores beside 15 busy 
 
 **Cost.** A key with more than 16 connections on one account gets the further copies later: by up to 1 ms for every eight such connections. Through a door it may have 2 million of them a second, or 330,000 on a small machine, where it had 8 million.
 
-**Tests.** `DoorTest.aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce`, `aDoorsCopiesCostTheirKeyMore`, and `SubscriptionIndexTest.lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns`.
+**Tests.** `ApiTest.aKeysSurplusConnectionsAreWokenInTurnsAndAnotherKeysAtOnce`, `aApisCopiesCostTheirKeyMore`, and `SubscriptionIndexTest.lookupsSoonStopPassingOverACrowdThatIsElsewhereAndFindOneThatReturns`.

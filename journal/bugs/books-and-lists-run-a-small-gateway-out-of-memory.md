@@ -12,4 +12,4 @@ What does not fit now gets a 503, and the gateway goes on serving orders and the
 
 **Cost.** The smallest heap has market data for about 350,000 orders at prices of their own, and gives lists of over 40,000 orders one at a time. Below 1.3 GiB, clients of 40 shards share fewer streams to catch up on.
 
-**Tests.** `MarketDataTest.booksThatOutgrowTheirMemoryAreLetGoAndRefused`, `DoorMemoryTest.aListOfOrdersThatTheKeyHasNoRoomForIsRefused`, and two in `ContainmentTest`.
+**Tests.** `MarketDataTest.booksThatOutgrowTheirMemoryAreLetGoAndRefused`, `ApiMemoryTest.aListOfOrdersThatTheKeyHasNoRoomForIsRefused`, and two in `ContainmentTest`.

@@ -14,4 +14,4 @@ free, or if every process with that shard has room for one more. A twin moves on
 **Cost.** The memory is never given back, so such a process's shards stay at their peaks until it gets more heap or fewer shards. Loading a funds snapshot reads the table
 of orders once more. The report of memory between processes has one more field.
 
-**Test.** `CapacityTest.aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds` and `HeapCensusTest.butNotIfItsOwnShardsHaveKeptTheRoom`.
+**Test.** `CapacityTest.aShardUsesItsPlacesAgainButMakesNoMoreThanItsProcessHolds` and `ClusterMemoryTest.butNotIfItsOwnShardsHaveKeptTheRoom`.

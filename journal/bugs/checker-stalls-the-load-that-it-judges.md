@@ -7,7 +7,7 @@
 **Cause.** Each open read of an account was shown each of its effects in flight. A short pause left many of both on the busiest accounts. The checker then held up the senders,
 which sent their backlog at once, and so made the next stall longer.
 
-**Fix.** An account that has been asked about keeps running sums of its effects (`Doubts`), and a read's bounds are the difference of two of them. A question sees single effects only while one could
+**Fix.** An account that has been asked about keeps running sums of its effects (`InFlightEffects`), and a read's bounds are the difference of two of them. A question sees single effects only while one could
 still change its verdict. The bounds are the same as before, also where sums pass 63 bits.
 
 **Tests.** `OverlappingReadsTest`. Its backlog takes under a second, and did not end in 240 s without the fix. Its two tests of the bounds pass with either code.

@@ -6,8 +6,8 @@ Found by a model tester that had not written the code.
 
 **Cause.** The route checked the key's access, and not its accounts.
 
-**Fix.** `Picture` is made for a key. It lists only that key's frozen accounts, and gives the totals only to a key for all accounts. The page says why they are absent.
+**Fix.** `ConsoleView` is made for a key. It lists only that key's frozen accounts, and gives the totals only to a key for all accounts. The page says why they are absent.
 
-**Test.** `PictureTest`.
+**Test.** `ConsoleViewTest`.
 
 **Cost.** None.

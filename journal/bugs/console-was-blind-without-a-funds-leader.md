@@ -8,6 +8,6 @@
 
 **Fix.** If it reaches a funds member, and sees no leader or is a standby's, it gives a key that the member knows as an operator's the processes' names, roles and states, and nothing else.
 
-**Tests.** `ConsoleTroubleTest.aReversalAndThenNoFunds`, and `PictureTest`.
+**Tests.** `ConsoleTroubleTest.aReversalAndThenNoFunds`, and `ConsoleViewTest`.
 
 **Cost.** A gateway that is cut off together with one member, or a detached standby's, can show that list to a key that has been revoked since. Each process's `/ready` tells the same with no key.

@@ -14,4 +14,4 @@ Only the first partition can still show that a key or a pair is unknown.
 
 **Cost.** While the first partition is out of reach, the listing takes a round trip to another, and is `not_ready` during an election there.
 
-**Tests.** `DoorMemoryTest.aGatewayThatCanAskNoneOfSeveralPartitionsGivesNoListing`, three in `OldViewTest`, and `AbsentPartitionDoorTest.theListingIsGivenWithoutTheFirstPartition`.
+**Tests.** `ApiMemoryTest.aGatewayThatCanAskNoneOfSeveralPartitionsGivesNoListing`, three in `OldViewTest`, and `AbsentPartitionApiTest.theListingIsGivenWithoutTheFirstPartition`.

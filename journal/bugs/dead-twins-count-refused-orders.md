@@ -11,4 +11,4 @@ refused as `at_capacity`. With the heap unchanged it did not show: counts are ro
 
 **Cost.** None.
 
-**Test.** `HeapCensusTest.aTwinThatIsNotLiveIsTakenToHoldWhatTheLiveOneDoes`.
+**Test.** `ClusterMemoryTest.aTwinThatIsNotLiveIsTakenToHoldWhatTheLiveOneDoes`.

@@ -16,4 +16,4 @@ in three collections out of four (`MarkSweepDeadRatio`). So four are run.
 
 **Cost.** One pause before such a load. In a matching process the other shards share it.
 
-**Test.** `GarbageTest` and `CollectorTest`. Only real processes show the resident size.
+**Test.** `HeapReclaimerTest` and `CollectorTest`. Only real processes show the resident size.

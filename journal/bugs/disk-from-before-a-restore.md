@@ -11,7 +11,7 @@ disk fed consumers the undone trades, and ended other processes.
 **Fix.** `Provenance` starts a process's services only once its folder is admitted. A folder is marked with a hash of the secret under which that
 happened, and every release's restore has made a new secret. An unmarked folder, or one with another mark, is examined without being changed:
 a twin's by its copy of the venue, a funds member's by replaying its files (`StoredVenue`). Its history must be the one that `restore` now writes into
-`cluster.toml`. A venue that an earlier release restored has no such line, so there the members of partition 0 decide (`Testimony`).
+`cluster.toml`. A venue that an earlier release restored has no such line, so there the members of partition 0 decide (`HistoryReport`).
 
 | Not chosen | Why |
 |---|---|
@@ -27,7 +27,7 @@ still pass under a twin's admitted folder, on a venue that an earlier release re
 [A tag in each file](old-files-pass-in-a-restored-folder.md) later took the place of that examination.
 The first version also stopped at a stray file in `log/`, which `OddHostTest` found.
 
-**Tests.** `OtherHistoryTest`, for both kinds of venue, and `TestimonyTest`.
+**Tests.** `OtherHistoryTest`, for both kinds of venue, and `HistoryReportTest`.
 
 **Cost.** A new file in each data folder, and a new line in a restored cluster's file. At the first start after an upgrade a funds member loads its
 state twice, and every process waits for two members of partition 0, or for 5 s more if the third is down.

@@ -6,7 +6,7 @@
 
 **Cause.** A twin with an empty disk takes the other's snapshot and serves at once, with a hole for a log. `ready-to-stop`, `up` and `status` asked only whether it had caught up.
 
-**Fix.** `Wholeness` is the one answer to "could this copy do without the others", archive included. `ready-to-stop` and `process remove` wait until another twin, or both
+**Fix.** `ReplicaIntegrity` is the one answer to "could this copy do without the others", archive included. `ready-to-stop` and `process remove` wait until another twin, or both
 other members, are whole, also for a process that is down or holds only a retired twin. `restart` does so for a process that serves. A process with a hole in a log is
 `recovering`, so `up` waits for it, and both commands name any hole. Taking a twin's snapshot no longer deletes a derived log, which may have what the other lacks.
 

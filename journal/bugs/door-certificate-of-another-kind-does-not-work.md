@@ -10,4 +10,4 @@
 
 **Cost.** With such a key the doors have the JDK's [longer tail](../small-machines.md), which an Ed25519 key did not have over TLS 1.3.
 
-**Test.** `DoorCertificateTest`.
+**Test.** `ApiCertificateTest`.

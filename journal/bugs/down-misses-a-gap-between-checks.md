@@ -11,6 +11,6 @@ An operator who gave up the disks would have lost all later trades.
 
 **Left.** The check ends after 2 s, since an archive can take hours to read and the group is a member short meanwhile. Damage inside a file that it did not reach is found by `audit`, or by `restore --from` without `--dir`.
 
-**Test.** `LogShipperTest.aStopMendsOrTellsOfAGapThatTheRoutineCheckHasNotReached`.
+**Test.** `LogShipperTest.aStopRepairsOrTellsOfAGapThatTheRoutineCheckHasNotReached`.
 
 **Cost.** After a backup, a funds member takes up to 2 s longer to stop, also in a rolling restart. `down` can fail for a gap that another member's log could fill; after `up` the routine check fills it.

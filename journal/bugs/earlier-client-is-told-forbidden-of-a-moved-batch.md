@@ -8,4 +8,4 @@
 
 **Fix.** The protocol is version 3. A gateway closes an earlier client's logon as `unsupported_version`, with "upgrade the client". What funds kept only for such clients has gone with it: the list of connections that had lost a session.
 
-**Test.** `DoorTest.aClientOfAnEarlierReleaseIsToldToUpgrade`.
+**Test.** `ApiTest.aClientOfAnEarlierReleaseIsToldToUpgrade`.

@@ -9,6 +9,6 @@ Found by a model tester that had not written the code.
 **Fix.** Headers count as they are decoded, and so do parameters, bodies and waiting requests. Connections with no key have a small part of the
 [budget](frame-lengths-ran-gateways-out-of-memory.md) to themselves. No limit on the number of headers was needed, so every request that worked still does.
 
-**Test.** `DoorMemoryTest.emptyHeadersCountForTheMemoryThatTheyTake`.
+**Test.** `ApiMemoryTest.emptyHeadersCountForTheMemoryThatTheyTake`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Funds paces a `fok` as it comes, by the orders that it could meet. It cannot know what a stop will meet, or when.
 
-**Fix.** The shard bounds what stops look at in vain, by logged time: see `VainVisits`. A stop may always look at 256 orders.
+**Fix.** The shard bounds what stops look at in vain, by logged time: see `FailedFokBudget`. A stop may always look at 256 orders.
 
 | Not taken | Why |
 |---|---|

@@ -6,7 +6,7 @@
 
 **Cause.** An alias was made when a replace was sent, and removed at several other places, some of which a copy or a refusal missed. Funds forgets a replace's id while its order is open.
 
-**Fix.** An alias exists exactly while its order has that label, and is kept by the one method that writes the order's row. Its `ClOrdID` is a duplicate meanwhile. Every other name of a replace is in `PassingNames`, until the client has confirmed
+**Fix.** An alias exists exactly while its order has that label, and is kept by the one method that writes the order's row. Its `ClOrdID` is a duplicate meanwhile. Every other name of a replace is in `TransientClOrdIds`, until the client has confirmed
 the message that ended it and all that it sent before is decided. Aliases that earlier releases left behind are retired at the first Logon, and aliases no longer count against the limit on orders.
 
 **Cost.** About three more small records on the tape for each replace.

@@ -6,7 +6,7 @@
 
 **Cause.** The copy's deadline was in the gateway's time, corrected by the Logon's apparent skew, which included its wait.
 
-**Fix.** Funds tells the venue's time as the tape is opened. A copy from before the Logon cannot have been sent before the Logon's reply, so it is dated back from that reply by its own age (`CopyClock`).
+**Fix.** Funds tells the venue's time as the tape is opened. A copy from before the Logon cannot have been sent before the Logon's reply, so it is dated back from that reply by its own age (`RetryClock`).
 
 **Tests.** `FixCopiesTest.aLogonThatWaitedAtItsGatewayMakesNoCopyYounger`, `aWrongClockOfTheGatewayDoesNotDateACopy` and `norDoesOneOfTheClient`.
 

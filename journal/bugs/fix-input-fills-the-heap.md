@@ -8,4 +8,4 @@
 
 **Fix.** A connection pauses itself whenever 128 KiB wait, drops its input once the session is over, and closes after 5 s. Logons take turns to copy tapes, in room of their own.
 
-**Tests.** `FixConnectionTest`, and `SeatsTest.logonsTakeTurnsToCopyLargeTapesAndCostNoSessionItsPlace`.
+**Tests.** `FixConnectionTest`, and `SessionQuotasTest.logonsTakeTurnsToCopyLargeSessionStoresAndCostNoSessionItsPlace`.

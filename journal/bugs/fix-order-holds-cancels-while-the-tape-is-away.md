@@ -8,6 +8,6 @@
 
 **Fix.** After two seconds, cancels of accounts in other partitions than the tape's pass what waits. Their own accounts' orders and replaces before them, which have not left, are refused as `shard_recovering`, so each account's order is kept.
 
-**Test.** `FixAbsentPartitionTest.nothingThatWaitsForTheTapeHoldsUpTheOtherAccountsCancels`.
+**Test.** `FixAbsentPartitionTest.nothingThatWaitsForTheSessionStoreHoldsUpTheOtherAccountsCancels`.
 
 **Cost.** The orders and replaces that a cancel passes are refused, and have to be sent again.

@@ -15,6 +15,6 @@ A Logon asks both partitions at once, and a tape in either is enough.
 
 **Not built.** Moving a tape: a session of an earlier release, or one whose accounts change or are split off, stays where it is. An added partition stores none.
 
-**Tests.** `FixAbsentPartitionTest.aSessionOfOnePartitionsAccountsNeedsNoOther`, and the three after it for what must not change. `TapeTest.aSignpostIsNeverDropped`.
+**Tests.** `FixAbsentPartitionTest.aSessionOfOnePartitionsAccountsNeedsNoOther`, and the three after it for what must not change. `SessionStoreTest.aRedirectIsNeverDropped`.
 
 **Cost.** Two more commits at such a first Logon, and 512 bytes until the key is revoked. One more flag in a reply between processes.

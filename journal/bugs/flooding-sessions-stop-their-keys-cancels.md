@@ -8,7 +8,7 @@ Found by a model tester that had not written the code, who attacked [the rations
 all the key's connections waited, also those that owed nothing. By reading there was a second way: what waits for rations counts towards the key's share of the leader's queue,
 at which the gateways stop reading the whole key. The messages of connections that had closed stayed there.
 
-**Fix.** The bound depends on what the next message is (`Rations.Claim`). Long calls and the opening of a tape stop first, at a third of the overdraft, so flooding engines cannot
+**Fix.** The bound depends on what the next message is (`LogQuota.Claim`). Long calls and the opening of a tape stop first, at a third of the overdraft, so flooding engines cannot
 come back for the rest. Cancels on an attached session meet no bound but their own connection's. Under rations the leader has gateways hold single connections, and a key
 only once it has about 12 MiB waiting. A connection that has closed, and may not go on, loses its unanswered messages, as it would with its gateway's link.
 
@@ -17,4 +17,4 @@ then waits for its equal part among hundreds of flooders.
 
 **Cost.** While a key is past the first bound, its FIX Logons and large blocks of reports wait in turn, so a session that does not flood can be disconnected too. Its orders can be cancelled through the other APIs.
 
-**Tests.** `FixBudgetTest.sessionsThatFloodAndReconnectUnderRationsStopNoCancelOfTheirKey`, `RationsTest` and `InboxTest`.
+**Tests.** `FixBudgetTest.sessionsThatFloodAndReconnectUnderRationsStopNoCancelOfTheirKey`, `LogQuotaTest` and `InboxTest`.

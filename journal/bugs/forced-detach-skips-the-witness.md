@@ -6,6 +6,6 @@
 
 **Cause.** `--force` never tried the witness.
 
-**Fix.** Each member first tries to write the verdict, and takes the operator's word only after that (`Abandonment`). It goes on trying once the venue is alone, until it stops. A witness that hangs costs the command 2.5 s.
+**Fix.** Each member first tries to write the verdict, and takes the operator's word only after that (`ForcedDetach`). It goes on trying once the venue is alone, until it stops. A witness that hangs costs the command 2.5 s.
 
 **Test.** `SiteEndingsTest.aForcedDetachTellsAWitnessThatIsInReach` and `aForcedDetachTellsAWitnessThatComesBack`.

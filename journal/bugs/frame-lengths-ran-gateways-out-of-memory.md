@@ -12,7 +12,7 @@ that have come, and is counted. When the budget is full, the key that holds most
 the modest key pay. The old rule for unread output had that fault, and counted nothing below 256 KiB a connection, so the budget replaces it.
 
 Reading found more of the kind, now counted or bounded: the read buffer that TLS keeps for a partial record, TLS handshakes (which no limit saw),
-waiting notices, slices, and the spare buffers of `FrameReader` and `Courier`, which were bounded by number and not by size.
+waiting notices, slices, and the spare buffers of `FrameReader` and `LoopChannel`, which were bounded by number and not by size.
 
 **Tests.** `FrameReaderTest`, `MemoryBudgetTest`, and `ContainmentTest.manyConnectionsThatEachLeaveALittleUnreadAreClosedAndAnotherKeysIsNot`.
 

@@ -13,4 +13,4 @@ the archive of a new host. It writes in place, since a patch file would hide wha
 
 **Cost.** An audit reads that part of the archive too. A new message, `READ_SHIPPED`.
 
-**Tests.** `WholeCopiesTest.damageInTheArchivedFundsLogIsToldAndMended` and `ArchiveTailTest.mendsDamageInPlaceAndAMissingFile`.
+**Tests.** `WholeCopiesTest.damageInTheArchivedFundsLogIsToldAndRepaired` and `ArchiveTailTest.repairsDamageInPlaceAndAMissingFile`.

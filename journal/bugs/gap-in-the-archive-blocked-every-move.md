@@ -7,10 +7,10 @@ Two archives whose damaged places in one file alternated stayed so. With one pla
 
 **Cause.** The check stopped at the first gap until it was filled. A patch must cover the rest of its file, and took all of that from one other copy.
 
-**Fix.** `ArchiveMender` takes each piece from whoever has it, its own damaged file included. A copy whose archive is there and lacks the entries says so, and where its next file starts.
+**Fix.** `ArchiveRepairer` takes each piece from whoever has it, its own damaged file included. A copy whose archive is there and lacks the entries says so, and where its next file starts.
 Once every other copy has said that, the check goes on after the gap, and asks again each second. The twin is then whole, since it could do without the others, and `status` still names the hole.
 A silent copy, one whose storage is away, and one that has bytes after the damage which the asker lacks, all keep it waiting.
 
 **Tests.** `ArchivingTest`, and `WholeCopiesTest.anArchiveThatHasLostItsEndIsUsedAgainOnceTheMarksAreDeleted`, which now also asks `ready-to-stop`.
 
-**Cost.** The answer to `READ_ARCHIVED`, and one more value of `Wholeness`.
+**Cost.** The answer to `READ_ARCHIVED`, and one more value of `ReplicaIntegrity`.

@@ -6,8 +6,8 @@
 
 **Cause.** Those readers make their own links when first used, and dialled the addresses that the gateway had read at its start.
 
-**Fix.** They start from the addresses in the gateway's latest venue (`Doors.spec`).
+**Fix.** They start from the addresses in the gateway's latest venue (`ApiServers.spec`).
 
-**Test.** `BrokenDoorTest.theDoorsFindFundsWhereTheVenueHasMovedIt`.
+**Test.** `BrokenApiTest.theApisFindFundsWhereTheVenueHasMovedIt`.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** It has the earliest end among the host's chain, the doors' chain and the trusted certificate that issued the host's. Other trusted certificates do not count, since an old authority may stay in that file.
 
-**Test.** `CertificatesTest.theFirstEndCountsWhetherItIsTheHostsOrTheDoors`.
+**Test.** `CertificatesTest.theFirstEndCountsWhetherItIsTheHostsOrTheApis`.
 
 **Cost.** A start reads those files once more.

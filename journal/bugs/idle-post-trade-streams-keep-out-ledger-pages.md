@@ -10,4 +10,4 @@
 
 **Cost.** A gateway may run eight more searches at once.
 
-**Test.** `DoorMemoryTest.norDoPostTradeStreams`.
+**Test.** `ApiMemoryTest.norDoPostTradeStreams`.

@@ -10,6 +10,6 @@ Found by a model tester that had not written the code.
 largest and then the oldest makes room for a new one. Closing after a 401 would not have done: a client can connect again as fast as it is closed.
 In a trial on the smallest heap, a busy thread took on so many connections at once that it evicted a good one unread, so a port now accepts only 128 ahead of its threads.
 
-**Tests.** `DoorMemoryTest.connectionsWithNoKeyMakeRoomForNewOnes`, `DoorTest.connectionsThatHaveShownNoKeyKeepNobodyOut` and `NettySocketTest`.
+**Tests.** `ApiMemoryTest.connectionsWithNoKeyMakeRoomForNewOnes`, `ApiTest.connectionsThatHaveShownNoKeyKeepNobodyOut` and `NettySocketTest`.
 
 **Cost.** A gateway may have up to 16,384 more sockets open.

@@ -6,7 +6,7 @@
 
 **Cause.** The debt counted as paid once the old archive had the notice. An open venue looks only in its own.
 
-**Fix.** `Succession.postLate` uses the check of an ordinary opening: the debt stands until every earlier heir is known to watch an archive that has the notice. A later history's notice in such an heir's archive ends this venue too.
+**Fix.** `LeaderPlacement.postLate` uses the check of an ordinary opening: the debt stands until every earlier heir is known to watch an archive that has the notice. A later history's notice in such an heir's archive ends this venue too.
 
 **What stays.** An earlier heir whose archive is a bucket, or never in this venue's reach, is not ended. An ordinary opening is declined for it, and `--without-notice` vouches that it is gone. Having every open venue watch its old archives for good was rejected: an opening posts there before it is declined, so each mistaken restore would end the live venue.
 

@@ -10,6 +10,6 @@ But a gateway needs every leader.
 **Fix.** A lasting cut from any one gateway counts against a member beside one that has no such cut, as a cut from another partition's member did.
 A gateway that is down, or only slow, counts against nobody.
 
-**Test.** `SicknessTest.leadersThatAreCutCrosswiseFromTheGatewaysHandOver`.
+**Test.** `DegradationTest.leadersThatAreCutCrosswiseFromTheGatewaysHandOver`.
 
 **Cost.** One hand-over for a cut that used to move one gateway's clients.

@@ -14,4 +14,4 @@ Giving up a hole in the middle of a segment also deleted that segment's later en
 
 **Cost.** A rename and a sync of a folder for each trim. A new message, `ASK_START`.
 
-**Tests.** `LogTest.aLostFirstFileIsAHoleAndNotTrimming` and `keepsItsOwnEntriesAfterTheMiddleOfASegmentThatItSkipsTo`, `StoreTest.aLostOldestFileIsMendedBeforeTheCopyIsWhole`, and the drill `LOST_FILE`.
+**Tests.** `LogTest.aLostFirstFileIsAHoleAndNotTrimming` and `keepsItsOwnEntriesAfterTheMiddleOfASegmentThatItSkipsTo`, `StoreTest.aLostOldestFileIsRepairedBeforeTheCopyIsWhole`, and the drill `LOST_FILE`.

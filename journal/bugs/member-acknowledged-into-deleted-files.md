@@ -8,6 +8,6 @@
 
 **Fix.** Every log lists its folder once a second. A missing older file is mended at once. If the file being appended to is gone, the process stops, and its next start treats the log as lost.
 
-**Tests.** `StoreTest.stopsOnceTheFileThatItAppendsToIsDeleted` and `mendsAnOlderFileWithinSecondsOfItsDeletion`.
+**Tests.** `StoreTest.stopsOnceTheFileThatItAppendsToIsDeleted` and `repairsAnOlderFileWithinSecondsOfItsDeletion`.
 
 **Cost.** One listing of a folder a second, for each log.

@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer, in seed 13667422772916 of `sim --fix`, at `0733a783`. A member started with a damaged log, and stopped at once with an index out of bounds. Nothing was lost.
 
-**Cause.** `Mender` was reading the entries from its own tail copy or archive when the log was closed, which made it forget the position. It then compared the chain at that position
+**Cause.** `LogRepairer` was reading the entries from its own tail copy or archive when the log was closed, which made it forget the position. It then compared the chain at that position
 before it asked whether the log was still open.
 
 **Fix.** It asks first.

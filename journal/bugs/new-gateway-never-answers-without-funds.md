@@ -8,6 +8,6 @@
 
 **Fix.** They are read after 8 s in any case. Without a venue, HTTP answers 503, and a FIX connection is closed.
 
-**Test.** `BrokenDoorTest.aGatewayThatNeverReachesFundsSaysSoOverHttpAndClosesFixConnections`.
+**Test.** `BrokenApiTest.aGatewayThatNeverReachesFundsSaysSoOverHttpAndClosesFixConnections`.
 
 **Cost.** A FIX client that connects to such a gateway has to dial again.

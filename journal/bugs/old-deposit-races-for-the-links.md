@@ -11,7 +11,7 @@ the threads apart, and the simulator ran both on one.
 
 By reading, a follower also cancelled a snapshot, which thaws the machine's arrays, while its partner was still applying entries.
 
-**Fix.** `BatchErrands` queues each question for the loop, and makes each answer a task of the partner. `Replica` drains the partner before it
+**Fix.** `BatchLookups` queues each question for the loop, and makes each answer a task of the partner. `Replica` drains the partner before it
 drops its state, and `SnapshotTaker` checks that.
 
 For the kind: `Platform.requireOwnThread` is called by links, sockets and partners, so a stray call stops the process before it changes anything.

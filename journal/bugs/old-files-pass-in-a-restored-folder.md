@@ -23,7 +23,7 @@ it now also tries those in its own data.
 Left: on a venue that 0.4.0 restored, a twin's old files pass if they are already in place at the first start of 0.5.0. Nothing in them says which history they are of.
 [A later fix](old-twin-files-pass-at-an-upgrade.md) has such files prove themselves.
 
-**Tests.** `OtherHistoryTest`, `HistoryTagsTest`, `LostMemberTest` and `TestimonyTest`. The last required that two members outvote a later history, and now requires that they do not.
+**Tests.** `OtherHistoryTest`, `HistoryTagsTest`, `LostMemberTest` and `HistoryReportTest`. The last required that two members outvote a later history, and now requires that they do not.
 
 **Cost.** The preamble's format. A start reads the first bytes of every file once more, and the first after an upgrade writes and syncs them. At that start, one disk from a trial restore
 keeps the venue down until it is moved away.

@@ -8,6 +8,6 @@
 
 **Fix.** A key may use only as much of it as is still free.
 
-**Test.** `TapeTest.whileADiskIsShortOneKeyCannotUseUpWhatAllMayWrite`.
+**Test.** `SessionStoreTest.whileADiskIsShortOneKeyCannotUseUpWhatAllMayWrite`.
 
 **Cost.** One key can use only half of the reserve.

@@ -9,6 +9,6 @@ clients, most of their listeners' methods, or the periodic checks of HTTP connec
 the door answers as unknown, and tells no more reports. Every task of an HTTP connection or a WebSocket runs under its `attempt`. Each is noted, at most every 10 s.
 An `Error`, or an exception in what all sessions share, still stops the gateway.
 
-**Tests.** `DoorTest.aBugThatAFrameMeetsClosesOnlyItsConnection` and `ContainmentTest.aListenerThatThrowsStopsOnlyItsOwnClientOfADoorsGroup`.
+**Tests.** `ApiTest.aBugThatAFrameMeetsClosesOnlyItsConnection` and `ContainmentTest.aListenerThatThrowsStopsOnlyItsOwnClientOfAApisGroup`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The post-trade streams, the feed of orders and the reads that wait for settlement each have their own places. The feed gives up on a shard after 5 s without progress.
 
-**Test.** `DoorMemoryTest.searchesThatWaitForAShardLeaveThePostTradeFeedItsPlaces`. The 503 was checked only with the tester's script.
+**Test.** `ApiMemoryTest.searchesThatWaitForAShardLeaveThePostTradeFeedItsPlaces`. The 503 was checked only with the tester's script.
 
 **Cost.** A gateway can run 24 searches at once.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a pair stops trading at the upgrade. The simulator and two tests had made up listings with such fees, and lost most of their trades to this rule until their assets got 8 decimals.
 
-**Test.** `OperatorTest.aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreMended`.
+**Test.** `OperatorTest.aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreRepaired`.

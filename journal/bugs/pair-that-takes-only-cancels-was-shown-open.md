@@ -10,6 +10,6 @@ had listed it with fees that overcharge. `pair state NAME open` said `done`, and
 **Fix.** Gateways give clients and the console the listing as it trades, in which that pair is `cancel_only`. Opening it is declined, with the way out.
 The stored state is untouched, so `pair fees` alone opens it again. Notices and market data about such a pair, as after `venue open`, say `cancel_only` too.
 
-**Test.** `ListingRulesTest.aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended` and `NoticeQueueTest`.
+**Test.** `ListingRulesTest.aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreRepaired` and `NoticeQueueTest`.
 
 **Cost.** None known.

@@ -10,4 +10,4 @@
 
 **Cost.** That round trip, shared by all who ask together. With one partition, `listing` is `not_ready` during an election. With several it was still given while the first was out of reach, which was [another bug](cut-gateway-gives-an-old-listing.md).
 
-**Test.** `DoorMemoryTest.theListingWaitsForChangesThatTheGatewayHasYetToHearOf`.
+**Test.** `ApiMemoryTest.theListingWaitsForChangesThatTheGatewayHasYetToHearOf`.

@@ -10,4 +10,4 @@
 
 **Cost.** These reads share their places with the post-trade streams.
 
-**Test.** `DoorMemoryTest.pollsThatWaitAtTheLedgersEndKeepNobodyFromASettledPage`.
+**Test.** `ApiMemoryTest.pollsThatWaitAtTheLedgersEndKeepNobodyFromASettledPage`.

@@ -19,4 +19,4 @@ A first version also counted an audit among those who were fed, so one that ende
 
 **Cost.** The leader stores eight bytes for each request on its way to a shard. During such an outage a read takes two more round trips, and a fate that cannot be had is refused after up to 250 ms, not at once. Links have one more call.
 
-**Tests.** `AbsentPartitionTest`. `FixAbsentPartitionTest.aDoorsReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered` required the refusal that was the bug, and now pauses the twins to get one.
+**Tests.** `AbsentPartitionTest`. `FixAbsentPartitionTest.aApisReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered` required the refusal that was the bug, and now pauses the twins to get one.

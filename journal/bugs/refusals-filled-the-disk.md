@@ -7,7 +7,7 @@ Found by a model tester that had not written the code, with both twins of a shar
 **Cause.** A refusal is logged, or a resend of its number could be accepted. Every answer, a read's too, also takes a committed batch, and the
 leader sealed thousands a second. Nothing bounded either while the log could not be trimmed.
 
-**Fix.** `DiskUse` counts the next snapshot, and says how much room refusals may still take. Below an eighth of the budget, the leader serves `Rations`:
+**Fix.** `DiskUse` counts the next snapshot, and says how much room refusals may still take. Below an eighth of the budget, the leader serves `LogQuota`:
 it decides what waits key by key and connection by connection, so that a session's refusals share one record, and seals once, up to half a second apart.
 Each key is charged for the bytes that it logged beyond its cancels. All keys together earn the room that is left in 12 hours, so that room never runs out, and a key in debt
 waits. A gateway's own questions log nothing, so its lease holds.
@@ -25,4 +25,4 @@ lets one that logs much hold up the cancels of all.
 **Cost.** While rations hold, every answer of that partition can take half a second, cancels do not go ahead of their connection's other requests, and a connection that floods
 waits longer, its own cancels included. The log still grows by up to 50 MB a day, for which the last sixteenth of the default budget lasts about three weeks. Only the leader's own disk is looked at.
 
-**Test.** `FullBudgetTest` in the simulator, `RationsTest` and `DiskUseTest`.
+**Test.** `FullBudgetTest` in the simulator, `LogQuotaTest` and `DiskUseTest`.

@@ -5,7 +5,7 @@
 **How it showed.** Both twins of a shard were down until a disk of 16 MiB was full. One program kept sending refused orders on 300 HTTP connections and 40 WebSockets. Another program with that key got 504
 for the cancel of an open order, and a dead one's timer of 3 s had not fired 20 s later. With a key of its own the cancel was accepted.
 
-**Cause.** All of a key's HTTP requests on one gateway thread share a session, and so count as one connection in `Rations`. Cancels queue behind its debt, and timers that were set through it are held.
+**Cause.** All of a key's HTTP requests on one gateway thread share a session, and so count as one connection in `LogQuota`. Cancels queue behind its debt, and timers that were set through it are held.
 
 **Fix.** HTTP cancels and timers have a session of their own. A cancel can then overtake an unanswered order in the gateway, as it always could on another thread or gateway, and such an order never rests.
 

@@ -13,4 +13,4 @@ Ordering Logons by their `SendingTime` was considered and dropped: a standby eng
 
 **Cost.** A field in the call that opens a tape. A drop copy's first Logon takes a third connection for a moment. Of two Logons that overlap, the later may be the one that is closed.
 
-**Tests.** `FixTakeoverTest`; `TapeTest.aWriterThatWasHeldUpDoesNotDisplaceItsSuccessor`.
+**Tests.** `FixTakeoverTest`; `SessionStoreTest.aWriterThatWasHeldUpDoesNotDisplaceItsSuccessor`.

@@ -7,7 +7,7 @@ earlier, all that the other had paid meanwhile was gone.
 
 **Cause.** A restore ended every log at the stamp of the shortest. A later entry may have taken results that came from entries which the shortest archive lacks, and nothing said whether it had.
 
-**Fix.** With several partitions, a batch that takes feedback now logs how far that feedback had come, and one that follows a new venue logs where that was decided (`Reliance`).
+**Fix.** With several partitions, a batch that takes feedback now logs how far that feedback had come, and one that follows a new venue logs where that was decided (`PartitionDependencies`).
 Shards pass a stamp only once every partition has, so a later mark proves that the shortest log went on. If there is none, every log is replayed to its own end. If there is,
 nothing later is kept, since even the first orders could meet orders whose cancels are lost. The restore says which it did. Orders that are kept in this way are matched
 in the new history.

@@ -9,4 +9,4 @@
 **Fix.** HTTP and WebSocket send such a request to funds without its quantity, so that it cannot be accepted, and give their own reason unless funds says that it is a repeat.
 FIX asks for the fate of a message with `PossDupFlag` or `PossResend`. Bad terms now cost a round trip to funds, and get no verdict while funds is away.
 
-**Test.** `SameTermsTest.anUnknownPairStaysRejectedByEveryDoorOnceItIsListed`.
+**Test.** `SameTermsTest.anUnknownPairStaysRejectedByEveryApiOnceItIsListed`.

@@ -8,4 +8,4 @@ Found by a run on separate machines.
 
 **Fix.** For 2 s after a lasting cut has ended, a member still reports it, which excuses the same cut in the others.
 
-**Test.** `SicknessTest.aLeaderThatIsTheLastToReachAReturningMachineKeepsTheLead`.
+**Test.** `DegradationTest.aLeaderThatIsTheLastToReachAReturningMachineKeepsTheLead`.

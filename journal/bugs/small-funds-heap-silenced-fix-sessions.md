@@ -11,6 +11,6 @@ In the simulator, one read of the client's messages, or the denials of 8,192 wai
 
 The reports of one entry of a shard's log must still fit, as the manual says of the disk budget.
 
-**Tests.** `FixSmallMemoryTest`, `TapeTest.inAFullRoomANewWriterCanStillLogOn`.
+**Tests.** `FixSmallMemoryTest`, `SessionStoreTest.inAFullRoomANewWriterCanStillLogOn`.
 
 **Cost.** On a small machine, sessions stall sooner.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a standby is not attached, and takes no planned switch. If nobody acts, it still runs out of memory later.
 
-**Test.** `HeapCensusTest.aStandbyIsOutgrownOnlyWhereItIsBothSmallerAndShort` and `StandbyFitnessTest`.
+**Test.** `ClusterMemoryTest.aStandbyIsOutgrownOnlyWhereItIsBothSmallerAndShort` and `StandbyFitnessTest`.

@@ -11,6 +11,6 @@ The bound stays, since without it one key's lists slow every key.
 
 **Not taken.** Freeing the places when a partition is seen to be away. All those lists would then be sent at once when it came back, which is the flood that the bound prevents.
 
-**Tests.** `AbsentPartitionDoorTest`, and `ReadTurnsTest.eachPartitionHasPlacesOfItsOwn`.
+**Tests.** `AbsentPartitionApiTest`, and `ReadTurnsTest.eachPartitionHasPlacesOfItsOwn`.
 
 **Cost.** A key can have as many lists open in each partition as it had in all. A socket that itself has 256 unanswered calls still makes its later operations wait, as the manual says.

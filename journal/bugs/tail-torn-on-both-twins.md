@@ -6,7 +6,7 @@
 
 **Cause.** A quiet twin's snapshots both lie past its tail, so no replay covers it, and the scrubber asked only the other twin.
 
-**Fix.** `Mender` has three more sources. `Regeneration` replays upstream on a second machine, from the newest snapshot before the damage or from nothing; the oldest snapshot
+**Fix.** `LogRepairer` has three more sources. `Regeneration` replays upstream on a second machine, from the newest snapshot before the damage or from nothing; the oldest snapshot
 is kept until the log has been checked past the next. That is not enough for a quiet log, whose upstream is rightly trimmed, so `TailCopy` keeps its last 256 KiB a second time.
 Settlement also reads its own archive. Damage that none of them mends is given up once no consumer needs it, so a quiet shard does not pin the funds log for ever.
 
@@ -17,5 +17,5 @@ loses its later entries if upstream turns out to be trimmed.
 
 **Seen on the way.** A consumer counted a copy's acknowledgement of its cursor as service, so it noticed only by luck that the one copy left could not read there. It now waits for entries.
 
-**Tests.** `StoreTest.aQuietTailThatIsTornOnBothTwinsIsMendedFromItsCopy` and `aQuietLogGivesUpDamageThatNobodyCanMendOnceNobodyNeedsIt`; the drills `TORN_TAILS` and `SAME_DAMAGE`.
+**Tests.** `StoreTest.aQuietTailThatIsTornOnBothTwinsIsRepairedFromItsCopy` and `aQuietLogGivesUpDamageThatNobodyCanRepairOnceNobodyNeedsIt`; the drills `TORN_TAILS` and `SAME_DAMAGE`.
 `ReplacementTest` stages damage that only the absent twin can mend, and so now takes the new sources away too.

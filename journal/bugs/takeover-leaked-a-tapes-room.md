@@ -8,4 +8,4 @@
 
 **Fix.** The tape is counted anew as it is opened.
 
-**Test.** `TapeTest.aTailThatATakeoverCutsOffTakesNoRoom`.
+**Test.** `SessionStoreTest.aTailThatATakeoverCutsOffTakesNoRoom`.

@@ -7,7 +7,7 @@ Found by the simulator (`sim --seed 23953943421 --fix`), and on real processes b
 **Cause.** Tapes are in every snapshot of funds, and their room followed the heap alone. With a small budget, two snapshots and the next one passed it. In the seed the tapes held
 confirmed messages, which are let go only once room is tight. On real processes they held what absent sessions had not confirmed, which nothing may let go.
 
-**Fix.** `TapeBudget` steers tapes towards a twelfth of the budget, and a key's towards a quarter of that. From half of either, confirmed messages go. Each reply also tells
+**Fix.** `SessionStoreBudget` steers tapes towards a twelfth of the budget, and a key's towards a quarter of that. From half of either, confirmed messages go. Each reply also tells
 the session how much it may leave unconfirmed, which is a quarter of what is free. Beyond that it stalls, and so makes no message that would have to be kept. Only at a sixth of the budget is
 a key that is over its share treated as when memory is full. The default budget leaves the limits as they were.
 
@@ -17,4 +17,4 @@ session of a venue whose budget is lowered, which is why a leader allows a littl
 **Cost.** With a budget under 12 GiB, sessions keep less for resends, and stall sooner, than memory alone would have them. A session's open orders are on its tape, and count.
 Two replies between processes have one more field.
 
-**Tests.** `FixBudgetTest.sessionsThatConfirmNothingLeaveRoomForOrdersAndAreOwedEveryReport`, `TapeBudgetTest`, and the seed in `SeedsTest`.
+**Tests.** `FixBudgetTest.sessionsThatConfirmNothingLeaveRoomForOrdersAndAreOwedEveryReport`, `SessionStoreBudgetTest`, and the seed in `SeedsTest`.

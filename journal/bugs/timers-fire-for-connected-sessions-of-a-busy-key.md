@@ -8,6 +8,6 @@
 
 **Fix.** Only the subscription is set aside, before the entry that it could not afford, and it catches up in its turn. The connection stays.
 
-**Test.** `DoorTest.aKeyWhoseConnectionsAllFollowABusyAccountHasTheSurplusWaitAndLosesNoConnectionOrEvent`, which replaces the one that required the closing.
+**Test.** `ApiTest.aKeyWhoseConnectionsAllFollowABusyAccountHasTheSurplusWaitAndLosesNoConnectionOrEvent`, which replaces the one that required the closing.
 
 **Cost.** The surplus connections stay open, and get their events late.

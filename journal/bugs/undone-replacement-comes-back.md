@@ -8,4 +8,4 @@ Found by a model tester that had not written the code.
 
 **Fix.** It is also dropped on meeting a process that has counted more of that member's moves. A gateway's moves were at first not counted, so its undone move still came back. They now are.
 
-**Test.** `WhereaboutsTest`.
+**Test.** `MemberAddressesTest`.

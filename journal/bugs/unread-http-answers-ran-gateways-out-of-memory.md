@@ -10,6 +10,6 @@ Found by a model tester that had not written the code.
 A buffer counts whole until its last byte has left, or a client could read all but the end of each. Work that goes on after its connection has closed is counted
 too: calls by `Exchange.ask`, and orders by their `KeySession`.
 
-**Tests.** `DoorMemoryTest.answersThatAreLeftUnreadAreDropped` and `workCountsEvenAfterItsConnectionHasGone`.
+**Tests.** `ApiMemoryTest.answersThatAreLeftUnreadAreDropped` and `workCountsEvenAfterItsConnectionHasGone`.
 
 **Cost.** When the budget is full, the largest unread answer of the heaviest key is cut short.

@@ -19,4 +19,4 @@ The gateway was called sick in none of these four.
 
 **Cost.** A read that cannot start within 10 s, or is beyond that bound, is `overloaded`.
 
-**Tests.** `ReadTurnsTest`, and `DoorMemoryTest.readsOfManyStreamsTakeTurnsAndAreAllAnswered`, which only shows that turns lose nothing, and `aKeysReadsBeyondThoseThatMayWaitAreRefusedAtOnce`. What the collector does was seen on real processes alone.
+**Tests.** `ReadTurnsTest`, and `ApiMemoryTest.readsOfManyStreamsTakeTurnsAndAreAllAnswered`, which only shows that turns lose nothing, and `aKeysReadsBeyondThoseThatMayWaitAreRefusedAtOnce`. What the collector does was seen on real processes alone.

@@ -9,6 +9,6 @@
 **Fix.** In a process's data folder, a page that fails twice reads as zeros, so checksums show it as damage, and the repair writes over it. Reads of the archive still fail, since there a failure usually means that it is away.
 A return counts only once it has lasted a quarter of `replace_twin_ms`.
 
-**Tests.** `FolderDiskTest.whatCannotBeReadIsZerosOnlyWhereItCanBeMended` and `ReplacementTest.oneThatKeepsDyingIsReplacedThoughItIsNeverAwayForLong`.
+**Tests.** `FolderDiskTest.whatCannotBeReadIsZerosOnlyWhereItCanBeRepaired` and `ReplacementTest.oneThatKeepsDyingIsReplacedThoughItIsNeverAwayForLong`.
 
 **Cost.** A page that cannot be read is tried twice. A process that returns briefly still counts as away.

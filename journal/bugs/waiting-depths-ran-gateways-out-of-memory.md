@@ -14,7 +14,7 @@ session's window (up to 46 MB, which it keeps), and each session's own listing. 
 now bounds their bytes, counts an item once however many subscribers share it, and gives the slowest a new depth. Charging each subscriber in full was rejected: a crowd
 that arrives together shares one depth, and would have been closed for memory that it does not use.
 
-**Tests.** `DoorMemoryTest.depthsWaitForRoomAndOneThatCanHaveNoneIsRefused`, `operationsThatWaitCountForTheMemoryThatTheyTake` and `aKeyHasOnlyItsShareOfTheMemoryForQuietStreams`;
+**Tests.** `ApiMemoryTest.depthsWaitForRoomAndOneThatCanHaveNoneIsRefused`, `operationsThatWaitCountForTheMemoryThatTheyTake` and `aKeyHasOnlyItsShareOfTheMemoryForQuietStreams`;
 `FeedTest.whenAllQueuesTogetherAreFullTheSlowestStartAgainAndSharedItemsCountOnce`.
 
 **Cost.** A key can have about 260 depths of 10,000 levels under way on the default heap, and 16 on the smallest, however shallow the books are.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a client must send the refused transfers again.
 
-**Test.** `AbsentPartitionDoorTest.aStreamWithATimerIsStillReadHoweverManyOfItsTransfersWait`.
+**Test.** `AbsentPartitionApiTest.aStreamWithATimerIsStillReadHoweverManyOfItsTransfersWait`.

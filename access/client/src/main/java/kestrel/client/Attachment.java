@@ -43,7 +43,7 @@ final class Attachment {
     private long nextToSend = 1;
     private @Nullable Fence fence;
     private boolean mayTakeOver = true;
-    private @Nullable TapeCondition condition;
+    private @Nullable SessionStoreCondition condition;
     private boolean progressed;
     private long progressNanos;
 
@@ -111,8 +111,8 @@ final class Attachment {
         return accepted.session == shortSession;
     }
 
-    void dependOn(TapeCondition tape) {
-        condition = tape;
+    void dependOn(SessionStoreCondition sessionStore) {
+        condition = sessionStore;
     }
 
     void attachAgain() {

@@ -25,8 +25,8 @@ import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.protocol.funds.Reply;
-import kestrel.protocol.funds.TapeCall;
-import kestrel.protocol.funds.TapeReply;
+import kestrel.protocol.funds.SessionStoreCall;
+import kestrel.protocol.funds.SessionStoreReply;
 import org.jspecify.annotations.Nullable;
 
 /** Calls to funds that wait for their replies. They are idempotent, so each is simply sent until it has one. */
@@ -58,9 +58,9 @@ final class Calls {
         @Nullable
         Reason lastRefusal;
 
-        /** A timer's call or a tape's append goes first, and however many reads are waiting for their replies. */
+        /** A timer's call or a session store's append goes first, and however many reads are waiting for their replies. */
         boolean isUrgent() {
-            return call instanceof AccountCall.Timer || call instanceof TapeCall.Append;
+            return call instanceof AccountCall.Timer || call instanceof SessionStoreCall.Append;
         }
 
         boolean hasEffect() {
@@ -159,8 +159,8 @@ final class Calls {
             Open call = dispensable.element();
             if (open.containsKey(call.id)
                     && (!gateway.lacksPartition()
-                            || nowNanos < call.deadlineNanos - timeoutNanos + Outages.AWAY_NANOS)) {
-                return nowNanos + Outages.AWAY_NANOS / 4;
+                            || nowNanos < call.deadlineNanos - timeoutNanos + PartitionOutages.AWAY_NANOS)) {
+                return nowNanos + PartitionOutages.AWAY_NANOS / 4;
             }
             if (open.containsKey(dispensable.remove().id)) {
                 remove(call).complete(new Reply.Failed(call.id, Reason.SHARD_RECOVERING));
@@ -260,7 +260,7 @@ final class Calls {
             case Reply.Pauses pauses -> answer(pauses.callId(), reply);
             case Reply.Places places -> answer(places.callId(), reply);
             case AccountReply.OrdersPart part -> onPart(part);
-            case TapeReply tape -> answer(tape.callId(), reply);
+            case SessionStoreReply sessionStore -> answer(sessionStore.callId(), reply);
             case AccountReply other -> answer(other.callId(), reply);
         }
     }
@@ -376,11 +376,11 @@ final class Calls {
         if (nowNanos < makeRoomNanos) {
             return;
         }
-        makeRoomNanos = nowNanos + Outages.AWAY_NANOS / 4;
+        makeRoomNanos = nowNanos + PartitionOutages.AWAY_NANOS / 4;
         Set<Integer> away = open.values().stream()
                 .filter(call -> call.inFlight
                         && nowNanos - Math.max(call.sentNanos, heardNanos.getOrDefault(call.partition, 0L))
-                                >= Outages.AWAY_NANOS)
+                                >= PartitionOutages.AWAY_NANOS)
                 .map(call -> call.partition)
                 .collect(Collectors.toSet());
         Predicate<Open> isStuck = call -> !call.isUrgent() && away.contains(call.destination.getAsInt());

@@ -83,8 +83,8 @@ public final class Client implements Agent {
 
     private final List<Attachment> attachments = new ArrayList<>();
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
-    private final Outages outages = new Outages(attachments);
-    private final Gathering gathering = new Gathering();
+    private final PartitionOutages outages = new PartitionOutages(attachments);
+    private final RequestBatcher gathering = new RequestBatcher();
     private final Encoder out = new Encoder();
     private final CompletableFuture<Markets> whenReady = new CompletableFuture<>();
     private ReportCursor cursor = new ReportCursor(0);
@@ -211,7 +211,7 @@ public final class Client implements Agent {
         return true;
     }
 
-    /** For the venue's own doors, which refuse what {@link #offer} does not take. */
+    /** For the venue's own APIs, which refuse what {@link #offer} does not take. */
     public Reason whyNotTaken(Request request) {
         return ready
                         && !attachments
@@ -250,7 +250,7 @@ public final class Client implements Agent {
         return query(queries -> queries.fate(account, clientOrderId, false));
     }
 
-    /** For the venue's own doors: as {@link #fate}, but it answers {@code ACCEPTED} where that would wait for a shard that is down. */
+    /** For the venue's own APIs: as {@link #fate}, but it answers {@code ACCEPTED} where that would wait for a shard that is down. */
     public CompletableFuture<Fate> fateOfRepeat(long account, long clientOrderId) {
         return fateOfRepeat(account, clientOrderId, 0);
     }
@@ -261,7 +261,7 @@ public final class Client implements Agent {
     }
 
     /**
-     * For the venue's own doors: the fate of the open order that had this trade under this id, or an unknown one if that order is over.
+     * For the venue's own APIs: the fate of the open order that had this trade under this id, or an unknown one if that order is over.
      * The caller checks its pair. A shard that is down does not hold it up.
      */
     public CompletableFuture<Fate> orderThatHad(long account, long clientOrderId, long tradeSeq) {
@@ -269,7 +269,7 @@ public final class Client implements Agent {
                 queries.fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, false, 0, tradeSeq)));
     }
 
-    /** For the venue's own doors: see {@link AccountReply.LastQuote}. */
+    /** For the venue's own APIs: see {@link AccountReply.LastQuote}. */
     public CompletableFuture<Long> lastQuoteNumber(long account, int pair) {
         return query(queries -> queries.lastQuoteNumber(account, pair));
     }
@@ -281,7 +281,7 @@ public final class Client implements Agent {
     }
 
     /**
-     * For the venue's own doors: it fails as {@code overloaded} unless {@code hasRoom} admits the rows before they are kept. The caller may clear them.
+     * For the venue's own APIs: it fails as {@code overloaded} unless {@code hasRoom} admits the rows before they are kept. The caller may clear them.
      * {@code onPutOff} runs whenever funds says that the list waits for a shard.
      */
     public CompletableFuture<AccountOrders> openOrders(
@@ -322,7 +322,7 @@ public final class Client implements Agent {
         return timers.set(account, timerName, grace, true, platform.nanos());
     }
 
-    /** For the venue's own doors, whose firms keep track of generations themselves. See {@link AccountCall.Timer}. */
+    /** For the venue's own APIs, whose firms keep track of generations themselves. See {@link AccountCall.Timer}. */
     public CompletableFuture<AccountReply.TimerState> timer(
             AccountCall.Timer.Step step, long account, long timerName, long generation, long timeoutMillis) {
         long askedNanos = platform.nanos();
@@ -339,13 +339,13 @@ public final class Client implements Agent {
         return query(queries -> queries.listOrderPages(page -> page.rows().forEach(rows)));
     }
 
-    /** For the venue's own doors: the same, with the cursor at which each page is true. A page's rows have no order. */
+    /** For the venue's own APIs: the same, with the cursor at which each page is true. A page's rows have no order. */
     public CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
         return query(queries -> queries.listOrderPages(pages));
     }
 
     /**
-     * For the venue's own doors: as {@link #listOrderPages}, from the partitions that may have these accounts. It waits for no
+     * For the venue's own APIs: as {@link #listOrderPages}, from the partitions that may have these accounts. It waits for no
      * shard, so a page may lack events that have been told.
      */
     public CompletableFuture<Void> listOrderPagesAtOnce(Accounts wanted, Consumer<AccountOrders> pages) {
@@ -442,30 +442,30 @@ public final class Client implements Agent {
         return attachments.stream().map(Attachment::shortSession).toList();
     }
 
-    /** For the venue's own doors: one of the key's tapes, to be read and then perhaps taken over. */
-    public CompletableFuture<RemoteTape> openTape(int partition, long name, long pass) {
+    /** For the venue's own APIs: one of the key's session stores, to be read and then perhaps taken over. */
+    public CompletableFuture<RemoteSessionStore> openSessionStore(int partition, long name, long pass) {
         long writer = platform.random().nextLong();
-        return whenReady.thenCompose(_ -> RemoteTape.open(calls, partition, name, writer, pass));
+        return whenReady.thenCompose(_ -> RemoteSessionStore.open(calls, partition, name, writer, pass));
     }
 
     /**
-     * For the venue's own doors: holds the reports and the cursor back, or lets them go on from there. Answers and calls go on
+     * For the venue's own APIs: holds the reports and the cursor back, or lets them go on from there. Answers and calls go on
      * meanwhile. Not for use inside {@link ReportListener#onReport}.
      */
     public void holdReports(boolean held) {
         valve.set(held);
     }
 
-    /** For the venue's own doors: lets a ready client carry the appends of a tape that another client has taken over. */
-    public TapeCarrier carry(RemoteTape tape) {
-        RemoteTape own = tape.through(calls);
-        TapeCondition condition = own.newCondition();
+    /** For the venue's own APIs: lets a ready client carry the appends of a session store that another client has taken over. */
+    public SessionStoreCarrier carry(RemoteSessionStore sessionStore) {
+        RemoteSessionStore own = sessionStore.through(calls);
+        SessionStoreCondition condition = own.newCondition();
         attachments.get(own.partition()).dependOn(condition);
-        return new TapeCarrier(this, own, condition);
+        return new SessionStoreCarrier(this, own, condition);
     }
 
     /**
-     * For the venue's own doors, before the first step. {@code ask} sends the firm a question with this number, behind all the
+     * For the venue's own APIs, before the first step. {@code ask} sends the firm a question with this number, behind all the
      * reports told so far.
      */
     public Proxy actFor(LongConsumer ask) {
@@ -473,7 +473,7 @@ public final class Client implements Agent {
         return proxy;
     }
 
-    /** For the venue's own doors, before the first step. News of a pair then waits, briefly, until {@link #stateOf} can tell its state. */
+    /** For the venue's own APIs, before the first step. News of a pair then waits, briefly, until {@link #stateOf} can tell its state. */
     public void watchPauses() {
         // Any partition can answer, and one may be away before the gateway has said so.
         pauseWatch = accounts.isEmpty()
@@ -481,17 +481,17 @@ public final class Client implements Agent {
                 : new PauseWatch(() -> markets().listing().hasBreakers(), () -> query(queries -> queries.pauses(true)));
     }
 
-    /** For the venue's own doors: the state to tell with a notice's terms, which is an auction during a breaker's pause. */
+    /** For the venue's own APIs: the state to tell with a notice's terms, which is an auction during a breaker's pause. */
     public PairState stateOf(Pair pair) {
         return pauseWatch == null ? pair.state() : pauseWatch.stateOf(pair);
     }
 
-    /** For the venue's own doors: whether a funds partition that the client waits for is away, while others answer. */
+    /** For the venue's own APIs: whether a funds partition that the client waits for is away, while others answer. */
     public boolean isAway(int partition) {
         return partition < attachments.size() && outages.isAway(attachments.get(partition));
     }
 
-    /** For the venue's own doors: the limit that the key has reached, if every gateway has turned the client away, and one for that. */
+    /** For the venue's own APIs: the limit that the key has reached, if every gateway has turned the client away, and one for that. */
     public @Nullable String crowding() {
         return gateway.crowding();
     }
@@ -590,7 +590,7 @@ public final class Client implements Agent {
     }
 
     /**
-     * For the venue's own doors: as {@link #fateOfRepeat}, for an earlier copy of this request. It cannot wait for the client to be ready,
+     * For the venue's own APIs: as {@link #fateOfRepeat}, for an earlier copy of this request. It cannot wait for the client to be ready,
      * since a resumed client is ready only once such requests are answered.
      */
     public CompletableFuture<Fate> fateOfFirst(Request repeated) {
@@ -673,7 +673,7 @@ public final class Client implements Agent {
         return true;
     }
 
-    /** For the venue's own doors: about how much memory the session's requests take. */
+    /** For the venue's own APIs: about how much memory the session's requests take. */
     public long heldBytes() {
         long bytes = 0;
         for (int i = 0; i < attachments.size(); i++) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a client stopped, a call failed, or text was rejected. */
 public final class ClientException extends RuntimeException {
-    /** Only for the venue's own doors: a bug has stopped the client. */
+    /** Only for the venue's own APIs: a bug has stopped the client. */
     public static final String INTERNAL = "internal";
 
     static final String TIMED_OUT = "timed_out";

@@ -144,7 +144,7 @@ public final class ClientOptions {
     }
 
     /**
-     * For the venue's own doors: the client takes its session only from those of a lower rank, and otherwise stops as
+     * For the venue's own APIs: the client takes its session only from those of a lower rank, and otherwise stops as
      * {@code session_taken}. Ranks are times in microseconds. Without one, whichever client attaches last has the session.
      */
     public ClientOptions rank(long micros) {
@@ -153,7 +153,7 @@ public final class ClientOptions {
     }
 
     /**
-     * For the venue's own doors: the session carries unrelated senders, so no timer fences it and no call depends on
+     * For the venue's own APIs: the session carries unrelated senders, so no timer fences it and no call depends on
      * it. It is off since a firm's own session needs both guards. It has no measured gain, and no journal entry; the
      * nearest is journal/http.md.
      */
@@ -162,20 +162,20 @@ public final class ClientOptions {
         return this;
     }
 
-    /** For the venue's own doors: a replace is accepted as soon as funds says so, without the side that its shard would add. */
+    /** For the venue's own APIs: a replace is accepted as soon as funds says so, without the side that its shard would add. */
     public ClientOptions promptAnswers() {
         promptAnswers = true;
         return this;
     }
 
-    /** For the venue's own doors: starting a timer fails at once as {@code rate_limited}, so that the door chooses which goes next. */
+    /** For the venue's own APIs: starting a timer fails at once as {@code rate_limited}, so that the API chooses which goes next. */
     public ClientOptions pacesTimers() {
         pacesTimers = true;
         return this;
     }
 
     /**
-     * For the venue's own doors: a client that takes a session over waits for an absent partition only if that may have one of
+     * For the venue's own APIs: a client that takes a session over waits for an absent partition only if that may have one of
      * these accounts. Until it has the session in a partition, it refuses requests for that one, and its calls wait.
      */
     public ClientOptions needsOnly(Accounts accountsNeeded) {
@@ -183,19 +183,19 @@ public final class ClientOptions {
         return this;
     }
 
-    /** For the venue's own doors: a read that funds puts off while a partition is away fails then, and is not sent again. */
+    /** For the venue's own APIs: a read that funds puts off while a partition is away fails then, and is not sent again. */
     public ClientOptions refusesStuckReads() {
         refusesStuckReads = true;
         return this;
     }
 
-    /** For the venue's own doors: a read of an account fails at once as {@code rate_limited}, and does not wait for the rate. */
+    /** For the venue's own APIs: a read of an account fails at once as {@code rate_limited}, and does not wait for the rate. */
     public ClientOptions refusesReadsBeyondRate() {
         refusesReadsBeyondRate = true;
         return this;
     }
 
-    /** For the venue's own doors: see {@link kestrel.protocol.client.ClientMessage.Subscribe}. */
+    /** For the venue's own APIs: see {@link kestrel.protocol.client.ClientMessage.Subscribe}. */
     public ClientOptions copyCost(int times) {
         copyCost = times;
         return this;

@@ -70,7 +70,7 @@ final class Dialer {
     private final long heartbeatNanos;
     private final Encoder out = new Encoder(64);
     private final Decoder in = Decoder.lenient();
-    private final Homing homing;
+    private final FailbackTimer homing;
     private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
     private int lastDialled = -1;
@@ -97,7 +97,7 @@ final class Dialer {
         silenceNanos = options.silenceNanos;
         heartbeatNanos = options.heartbeatNanos;
         patienceNanos = silenceNanos;
-        homing = new Homing(platform.random());
+        homing = new FailbackTimer(platform.random());
     }
 
     boolean isConnected() {
@@ -420,7 +420,7 @@ final class Dialer {
 
         private boolean isBetterThan(Line other, int level) {
             return level < other.trouble()
-                    || (index == HOME && level == 0 && Homing.isAsNear(logonNanos, other.logonNanos));
+                    || (index == HOME && level == 0 && FailbackTimer.isAsNear(logonNanos, other.logonNanos));
         }
 
         /** An election impairs every gateway for a moment, so the search for a better one starts a little later. A crowd

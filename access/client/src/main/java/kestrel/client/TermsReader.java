@@ -14,7 +14,7 @@ import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a request's decimal amounts on its pair's grid, and checks its terms. Every door and file reads orders through it,
+ * Puts a request's decimal amounts on its pair's grid, and checks its terms. Every API and file reads orders through it,
  * and adds only its own syntax, so the same order gets the same answer by each.
  */
 public final class TermsReader {
@@ -47,7 +47,7 @@ public final class TermsReader {
 
     public interface Amounts {
 
-        /** Throws the door's own error if it is missing or is no number. The result may be reused by the next call. */
+        /** Throws the API's own error if it is missing or is no number. The result may be reused by the next call. */
         Amount amount(Part part);
     }
 

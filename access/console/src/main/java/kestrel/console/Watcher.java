@@ -35,7 +35,7 @@ final class Watcher {
     private final Supplier<ClusterSpec> spec;
     private @Nullable LoopThread thread;
     private @Nullable Asker asker;
-    private CompletableFuture<Round> latest = new CompletableFuture<>();
+    private CompletableFuture<StatusPoll> latest = new CompletableFuture<>();
     private long latestNanos;
     private volatile @Nullable Venue venue;
 
@@ -43,12 +43,12 @@ final class Watcher {
         this.spec = spec;
     }
 
-    /** As funds members had told it by the last round. A gateway that has never opened gives its doors none. */
+    /** As funds members had told it by the last round. A gateway that has never opened gives its APIs none. */
     Optional<Venue> venue() {
         return Optional.ofNullable(venue);
     }
 
-    synchronized CompletableFuture<Round> look() {
+    synchronized CompletableFuture<StatusPoll> look() {
         if (thread != null && (!latest.isDone() || System.nanoTime() - latestNanos < SHARED_NANOS)) {
             return latest;
         }
@@ -61,7 +61,7 @@ final class Watcher {
             asker = made.join();
             var _ = thread.ended().whenCompleteAsync((_, failure) -> onEnded(failure));
         }
-        CompletableFuture<Round> round = new CompletableFuture<>();
+        CompletableFuture<StatusPoll> round = new CompletableFuture<>();
         Asker running = asker;
         thread.post(() -> running.wanted = round);
         latest = round;
@@ -78,8 +78,8 @@ final class Watcher {
     private final class Asker implements Agent {
         private final Platform platform;
         private @Nullable Inspector inspector;
-        private @Nullable CompletableFuture<Round> wanted;
-        private @Nullable Round open;
+        private @Nullable CompletableFuture<StatusPoll> wanted;
+        private @Nullable StatusPoll open;
         private long dialledNanos;
         private long askedNanos;
         private long steppedNanos;
@@ -110,7 +110,7 @@ final class Watcher {
             return Math.min(Math.min(due, nowNanos + PULSE_NANOS), inspector.step(nowNanos));
         }
 
-        private long advance(Inspector links, CompletableFuture<Round> result, long nowNanos) {
+        private long advance(Inspector links, CompletableFuture<StatusPoll> result, long nowNanos) {
             if (open == null) {
                 List<ProcessSpec> processes = links.spec().processes();
                 Set<String> connected = new HashSet<>();
@@ -133,12 +133,12 @@ final class Watcher {
                     });
                 }
                 askedNanos = nowNanos;
-                open = new Round(nowNanos / 1_000_000, processes, connected, answers);
+                open = new StatusPoll(nowNanos / 1_000_000, processes, connected, answers);
             }
             if (!open.answers().keySet().containsAll(open.connected()) && nowNanos < askedNanos + PATIENCE_NANOS) {
                 return askedNanos + PATIENCE_NANOS;
             }
-            Round done = new Round(
+            StatusPoll done = new StatusPoll(
                     open.askedMillis(), open.processes(), Set.copyOf(open.connected()), Map.copyOf(open.answers()));
             open = null;
             wanted = null;

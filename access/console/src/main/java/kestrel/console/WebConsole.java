@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import kestrel.doors.Doors;
+import kestrel.apis.ApiServers;
 import kestrel.protocol.Key;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
@@ -29,17 +29,17 @@ public final class WebConsole {
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml");
 
-    private final Doors doors;
+    private final ApiServers apis;
     private final Watcher watcher;
     private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
-    private WebConsole(Doors doors) {
-        this.doors = doors;
-        watcher = new Watcher(doors.site()::spec);
+    private WebConsole(ApiServers apis) {
+        this.apis = apis;
+        watcher = new Watcher(apis.site()::spec);
     }
 
-    public static List<Route> routes(Doors doors) {
-        WebConsole console = new WebConsole(doors);
+    public static List<Route> routes(ApiServers apis) {
+        WebConsole console = new WebConsole(apis);
         return List.of(
                 Route.open("/console/state", console::serveState),
                 Route.open("/console/*", exchange -> console.serveFile(exchange.rest(), exchange)),
@@ -47,7 +47,7 @@ public final class WebConsole {
     }
 
     private void serveState(Exchange exchange) {
-        if (!doors.holdsLease()) {
+        if (!apis.holdsLease()) {
             serveOutline(exchange);
         } else if (exchange.admit()) {
             servePicture(exchange);
@@ -63,11 +63,11 @@ public final class WebConsole {
                     .orElseThrow(() -> venue.sites().stage() == Sites.Stage.FOLLOWING
                             ? HttpError.badKey()
                             : HttpError.outOfTouch());
-            Picture picture = new Picture(round, venue, key, doors.site()::url);
+            ConsoleView picture = new ConsoleView(round, venue, key, apis.site()::url);
             if (!picture.explainsMissingLease()) {
                 throw HttpError.outOfTouch();
             }
-            Json out = new Json().object().text("gateway", doors.name());
+            Json out = new Json().object().text("gateway", apis.name());
             picture.writeOutline(out);
             exchange.answer(200, out.endObject());
         });
@@ -76,8 +76,8 @@ public final class WebConsole {
     private void servePicture(Exchange exchange) {
         exchange.require(Key.Access.OPERATE);
         exchange.ask(0, watcher::look, round -> {
-            Json out = new Json().object().text("gateway", doors.name());
-            new Picture(round, doors.directory().venue(), exchange.login().key(), doors.site()::url).write(out);
+            Json out = new Json().object().text("gateway", apis.name());
+            new ConsoleView(round, apis.directory().venue(), exchange.login().key(), apis.site()::url).write(out);
             exchange.answer(200, out.endObject());
         });
     }

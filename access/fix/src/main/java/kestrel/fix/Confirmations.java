@@ -3,18 +3,18 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayDeque;
-import kestrel.doors.Stall;
+import kestrel.apis.Stall;
 import kestrel.fix.wire.Fields;
 
 /**
  * Asks a client to confirm what it has been sent, and <em>stalls</em> the session while too much is unconfirmed. A stalled
- * session takes neither requests nor reports, so its tape stops growing. A client handles messages in order, so its answer
+ * session takes neither requests nor reports, so its session store stops growing. A client handles messages in order, so its answer
  * to a TestRequest shows that it has all those before the question.
  */
 final class Confirmations {
     private static final String PREFIX = "confirm-";
 
-    /** The limit while funds is short of room for the key's tapes. */
+    /** The limit while funds is short of room for the key's session stores. */
     private static final long TIGHT_LIMIT_BYTES = 2 << 20;
 
     /** A gap fill may have taken the place of the last question, so a stalled session repeats it. */
@@ -31,7 +31,7 @@ final class Confirmations {
     private long askedPosition;
     private long confirmedPosition;
     private boolean stalled;
-    /** The tape's end when the session stalled. */
+    /** The session store's end when the session stalled. */
     private long stalledPosition;
 
     private long progress;
@@ -41,14 +41,14 @@ final class Confirmations {
     Confirmations(MessageStore store, long limitBytes) {
         this.store = store;
         // Funds says that it is short of room only as it takes a block, so the first must fit without that warning.
-        this.limitBytes = Math.min(limitBytes, Math.max(TIGHT_LIMIT_BYTES, store.tape.roomBytes()));
+        this.limitBytes = Math.min(limitBytes, Math.max(TIGHT_LIMIT_BYTES, store.sessionStore.roomBytes()));
         restart();
     }
 
     /** For when both sequences have started again. */
     void restart() {
         unanswered.clear();
-        askedPosition = store.tape.start();
+        askedPosition = store.sessionStore.start();
         confirmedPosition = askedPosition;
     }
 
@@ -56,33 +56,33 @@ final class Confirmations {
         return stalled;
     }
 
-    /** Call it whenever the tape may have grown or an answer has come, between two frames of reports. */
+    /** Call it whenever the session store may have grown or an answer has come, between two frames of reports. */
     void review() {
         stallIfDue();
         // Reports start again on a new connection, so it is not done for a little room.
-        stalled &= store.tape.end() - confirmedPosition > limit() / 2;
-        if (store.tape.end() - askedPosition > Math.min(store.historyBytes() / 2, limit() / 4)) {
+        stalled &= store.sessionStore.end() - confirmedPosition > limit() / 2;
+        if (store.sessionStore.end() - askedPosition > Math.min(store.historyBytes() / 2, limit() / 4)) {
             ask();
         }
     }
 
     /** Call it after each of the client's messages, since the answers to one read could take many times the limit. */
     void stallIfDue() {
-        if (!stalled && store.tape.end() - confirmedPosition > limit()) {
+        if (!stalled && store.sessionStore.end() - confirmedPosition > limit()) {
             stalled = true;
-            stalledPosition = store.tape.end();
+            stalledPosition = store.sessionStore.end();
         }
     }
 
     private long limit() {
-        long limit = store.tape.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
-        return Math.min(limit, store.tape.windowBytes());
+        long limit = store.sessionStore.isTight() ? Math.min(limitBytes, TIGHT_LIMIT_BYTES) : limitBytes;
+        return Math.min(limit, store.sessionStore.windowBytes());
     }
 
     void ask() {
         long seq = store.nextSeq();
         store.send(new PlainMessage(FIX44MsgTypes.TestRequest).put(FIX44Tags.TestReqID, PREFIX + seq));
-        askedPosition = store.tape.end();
+        askedPosition = store.sessionStore.end();
         unanswered.add(new Question(seq, askedPosition));
     }
 

@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import kestrel.doors.Login;
-import kestrel.doors.Stall;
+import kestrel.apis.Login;
+import kestrel.apis.Stall;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
@@ -31,7 +31,7 @@ public final class Connection {
     final ClientSocket socket;
     final GuardedThread thread;
     final Wire wire;
-    private final Seats seats;
+    private final SessionQuotas seats;
     private final Framer framer = new Framer();
     private @Nullable Session session;
     private long deadlineNanos;
@@ -39,7 +39,7 @@ public final class Connection {
     private boolean deaf;
 
     /** The wire is the thread's, and the seats are the gateway's. */
-    public Connection(ClientSocket socket, DoorThread thread, Wire wire, Seats seats) {
+    public Connection(ClientSocket socket, ApiThread thread, Wire wire, SessionQuotas seats) {
         this.socket = socket;
         this.thread = new GuardedThread(thread, this::onBug);
         this.wire = wire;
@@ -127,7 +127,7 @@ public final class Connection {
         turnAway(logonSeq > 1 && !LogonRules.needsReset(why) ? Kestrel.REFUSING_COMP_ID : venue, firm, 1, why);
     }
 
-    /** A Logout that no tape records, for a peer that has no session to carry on. */
+    /** A Logout that no session store records, for a peer that has no session to carry on. */
     void turnAway(String venue, String firm, long seq, String why) {
         ByteBuf out = socket.buffer(Wire.MAX_VALUE_BYTES);
         wire.begin(venue, firm, "5", seq, nowMillis()).put(FIX44Tags.Text, why).end(out);
@@ -210,7 +210,7 @@ public final class Connection {
                 return;
             }
             Logon logon = Logon.read(message, login, thread.platform().wallMicros());
-            Seats.Seat seat = seats.tryTake(keyId);
+            SessionQuotas.Seat seat = seats.tryTake(keyId);
             if (seat == null) {
                 throw new Logon.Refused("too_many_connections: this key has its share of the gateway's sessions");
             }

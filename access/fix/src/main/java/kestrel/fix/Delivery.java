@@ -8,7 +8,7 @@ import kestrel.protocol.Encoder;
 
 /**
  * How far a session's messages have got on their way to the client, by MsgSeqNum. A reset needs it to bring those that
- * were not sent, and no others. A message is sent before the tape can say so, so a gateway's death leaves a few in doubt.
+ * were not sent, and no others. A message is sent before the session store can say so, so a gateway's death leaves a few in doubt.
  */
 final class Delivery {
     /** An engine asks for a hole at its Logon, so only one that ignores its numbers has more than a few. */
@@ -135,22 +135,23 @@ final class Delivery {
         }
     }
 
-    /** Asks for a block, if the tape is behind. */
+    /** Asks for a block, if the session store is behind. */
     void recordSoon() {
         due = unrecorded;
     }
 
-    void record(Tape tape) {
+    void record(SessionStore sessionStore) {
         if (unrecorded) {
-            restate(tape);
+            restate(sessionStore);
         }
     }
 
-    void restate(Tape tape) {
-        Encoder out = tape.begin(TapeRecord.DELIVERY).varint(sentSeq).varint(confirmedSeq);
+    void restate(SessionStore sessionStore) {
+        Encoder out =
+                sessionStore.begin(SessionStoreRecord.DELIVERY).varint(sentSeq).varint(confirmedSeq);
         out.varint(neverSentFrom == NONE ? 0 : neverSentFrom);
         holes.forEach((first, last) -> out.varint(first).varint(last));
-        tape.finish();
+        sessionStore.finish();
         unrecorded = false;
         due = false;
     }

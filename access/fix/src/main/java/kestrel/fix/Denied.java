@@ -2,7 +2,7 @@ package kestrel.fix;
 
 import kestrel.protocol.Reason;
 
-/** A request that the door turns down for one of the venue's reasons. */
+/** A request that the API turns down for one of the venue's reasons. */
 final class Denied extends RuntimeException {
     private static final long serialVersionUID = 1;
 

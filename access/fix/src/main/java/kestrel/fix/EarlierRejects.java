@@ -10,21 +10,24 @@ final class EarlierRejects {
 
     private final Map<OrderTable.Id, Owed> owed = new LinkedHashMap<>(0);
 
-    /** Takes a record of the tape as it is loaded. */
-    void load(TapeRecord kind, Decoder in) {
-        if (kind == TapeRecord.RESTATEMENT) {
+    /** Takes a record of the session store as it is loaded. */
+    void load(SessionStoreRecord kind, Decoder in) {
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             owed.clear();
-        } else if (kind == TapeRecord.NAMELESS_REJECT) {
+        } else if (kind == SessionStoreRecord.NAMELESS_REJECT) {
             OrderTable.Id request = new OrderTable.Id(in.varint(), in.varint());
             owed.compute(request, (_, _) -> in.hasRemaining() ? read(request, in) : null);
         }
     }
 
-    void send(Rejects rejects, Tape tape) {
+    void send(Rejects rejects, SessionStore sessionStore) {
         owed.forEach((request, reject) -> {
             rejects.tooLate(reject.ticket, reject.text);
-            tape.begin(TapeRecord.NAMELESS_REJECT).varint(request.account()).varint(request.order());
-            tape.finish();
+            sessionStore
+                    .begin(SessionStoreRecord.NAMELESS_REJECT)
+                    .varint(request.account())
+                    .varint(request.order());
+            sessionStore.finish();
         });
         owed.clear();
     }

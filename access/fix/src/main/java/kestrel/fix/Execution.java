@@ -25,7 +25,7 @@ import kestrel.protocol.PublicIds;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
 
-/** An ExecutionReport about an order that the venue has accepted, in the short form that the tape holds. Reused. */
+/** An ExecutionReport about an order that the venue has accepted, in the short form that the session store holds. Reused. */
 final class Execution {
     /** The last byte of a report after which its order rests. */
     static final int WORKING = 1;

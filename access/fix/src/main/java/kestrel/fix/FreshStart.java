@@ -52,7 +52,7 @@ final class FreshStart {
     };
 
     private final SessionContext context;
-    private final DoorThread thread;
+    private final ApiThread thread;
     private final Logon logon;
     private @Nullable Client scout;
     /** A scout that is done. It stays subscribed, so that no other Logon takes its room while the session is taken over. */
@@ -63,7 +63,7 @@ final class FreshStart {
     private record Found(
             ReportCursor present, List<AccountOrders> pages, Map<QuotedPairs.Key, Set<QuotedPairs.Level>> ladders) {}
 
-    FreshStart(SessionContext context, DoorThread thread, Logon logon) {
+    FreshStart(SessionContext context, ApiThread thread, Logon logon) {
         this.context = context;
         this.thread = thread;
         this.logon = logon;

@@ -2,25 +2,25 @@ package kestrel.fix;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import kestrel.apis.Directory;
+import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Gap;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
-import kestrel.doors.Directory;
-import kestrel.doors.Login;
 import kestrel.platform.Platform;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.client.ReportCursor;
 
 /** One connection's way to its thread. What its tasks and listeners throw ends that connection, and not the gateway. */
-final class GuardedThread implements DoorThread {
-    private final DoorThread thread;
+final class GuardedThread implements ApiThread {
+    private final ApiThread thread;
     private final Runnable end;
     private boolean broken;
 
-    GuardedThread(DoorThread thread, Runnable end) {
+    GuardedThread(ApiThread thread, Runnable end) {
         this.thread = thread;
         this.end = end;
     }

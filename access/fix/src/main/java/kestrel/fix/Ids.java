@@ -17,7 +17,7 @@ public final class Ids {
         return LEVEL_NAME.matcher(orderId).matches();
     }
 
-    /** A positive number in its usual form stands for itself, so that the other doors know the order by it too. */
+    /** A positive number in its usual form stands for itself, so that the other APIs know the order by it too. */
     static long of(String clOrdId) {
         long number = numberOf(clOrdId);
         return number > 0 ? number : narrow(hash(clOrdId));

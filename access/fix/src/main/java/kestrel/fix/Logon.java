@@ -4,7 +4,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
-import kestrel.doors.Login;
+import kestrel.apis.Login;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
@@ -106,7 +106,7 @@ record Logon(
         return venue.equals(Kestrel.DROP_COPY_COMP_ID) || !login.key().access().includes(Key.Access.TRADE);
     }
 
-    /** Names the session's tape, its session in funds and its timers. */
+    /** Names the session's store, its session in funds and its timers. */
     long name() {
         return Ids.hash(firm + '\u0001' + venue);
     }

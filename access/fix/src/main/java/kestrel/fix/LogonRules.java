@@ -1,13 +1,13 @@
 package kestrel.fix;
 
 import kestrel.protocol.History;
-import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.SessionStoreCall;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a Logon fits what the venue remembers of its session. It changes nothing. */
 final class LogonRules {
-    /** A stall keeps a tape far below this, unless the client draws answers out of turn. */
-    static final long MAX_TAPE_BYTES = TapeCall.MAX_TAPE_BYTES / 4 * 3;
+    /** A stall keeps a session store far below this, unless the client draws answers out of turn. */
+    static final long MAX_TAPE_BYTES = SessionStoreCall.MAX_TAPE_BYTES / 4 * 3;
 
     private static final String RESET = "log on with ResetSeqNumFlag=Y";
 
@@ -31,7 +31,7 @@ final class LogonRules {
             return "history_ended: " + History.BEGUN_BY + " has begun history " + history
                     + ", which does not have this session; resend nothing, reconcile, and " + RESET;
         }
-        if (logon.seq() > 1 && store.isNew() && store.tape.mayBeForgotten()) {
+        if (logon.seq() > 1 && store.isNew() && store.sessionStore.mayBeForgotten()) {
             return "session_expired: the venue does not have this session, and has dropped unused ones of this key; "
                     + RESET;
         }
@@ -43,7 +43,7 @@ final class LogonRules {
         if (!again && store.cursor() != null && !SameAccounts.test(store.accounts(), logon.accounts())) {
             return "a session's accounts change only with ResetSeqNumFlag=Y";
         }
-        return !again && store.tape.length() > MAX_TAPE_BYTES
+        return !again && store.sessionStore.length() > MAX_TAPE_BYTES
                 ? "too_slow: too many messages are unconfirmed; " + RESET
                 : null;
     }

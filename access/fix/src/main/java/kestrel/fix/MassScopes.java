@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * reaches funds before this is durable.
  */
 final class MassScopes {
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final NavigableMap<Long, Set<Long>> scopes = new TreeMap<>();
 
-    MassScopes(Tape tape) {
-        this.tape = tape;
+    MassScopes(SessionStore sessionStore) {
+        this.sessionStore = sessionStore;
     }
 
     @Nullable
@@ -29,7 +29,7 @@ final class MassScopes {
         log(seq, accounts);
     }
 
-    /** Writes nothing, as the tape's progress says the same. */
+    /** Writes nothing, as the session store's progress says the same. */
     void dropThrough(long decidedSeq) {
         if (!scopes.isEmpty()) {
             scopes.headMap(decidedSeq, true).clear();
@@ -40,19 +40,19 @@ final class MassScopes {
         scopes.forEach(this::log);
     }
 
-    /** Takes a record of the tape as it is loaded. */
-    void load(TapeRecord kind, Decoder in) {
-        if (kind == TapeRecord.RESTATEMENT) {
+    /** Takes a record of the session store as it is loaded. */
+    void load(SessionStoreRecord kind, Decoder in) {
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             scopes.clear();
-        } else if (kind == TapeRecord.MASS_SCOPE) {
+        } else if (kind == SessionStoreRecord.MASS_SCOPE) {
             scopes.computeIfAbsent(in.varint(), _ -> new TreeSet<>()).add(in.varint());
         }
     }
 
     private void log(long seq, Set<Long> accounts) {
         for (long account : accounts) {
-            tape.begin(TapeRecord.MASS_SCOPE).varint(seq).varint(account);
-            tape.finish();
+            sessionStore.begin(SessionStoreRecord.MASS_SCOPE).varint(seq).varint(account);
+            sessionStore.finish();
         }
     }
 }

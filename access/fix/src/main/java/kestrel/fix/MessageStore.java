@@ -29,9 +29,9 @@ import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a session must remember, kept on its {@link Tape}: its messages, its place in both sequences and in the
+ * All that a session must remember, kept on its {@link SessionStore}: its messages, its place in both sequences and in the
  * shard logs, and its orders. A block holds messages together with the progress that they stand for, so whichever
- * gateway loads the tape next neither repeats nor skips a report.
+ * gateway loads the session store next neither repeats nor skips a report.
  */
 final class MessageStore {
     private static final long NOWHERE = Long.MAX_VALUE;
@@ -47,10 +47,10 @@ final class MessageStore {
     /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
     private record Confirmation(long outSeq, long inSeq) {}
 
-    final Tape tape;
+    final SessionStore sessionStore;
     final OrderTable orders;
     final SentOrders sent;
-    final PassingNames names;
+    final TransientClOrdIds names;
     final MassScopes scopes;
     final QuotedPairs quoted;
     final EarlierRejects earlierRejects = new EarlierRejects();
@@ -63,13 +63,13 @@ final class MessageStore {
     private final SequencedSet<Long> senders = new LinkedHashSet<>();
     /** The partitions that have had a sender. */
     private final BitSet attached = new BitSet();
-    /** Whether orders may be on their way that a release before 0.3.0 sent, with no note on the tape. */
+    /** Whether orders may be on their way that a release before 0.3.0 sent, with no note on the session store. */
     private final boolean predatesSentOrders;
 
     /** For each shard, the position up to which events are from before the session's reports began. */
     private final long[] reportsFrom;
 
-    /** For each shard, where on the tape its present cursor was first written. */
+    /** For each shard, where on the session store its present cursor was first written. */
     private final long[] startedAt;
 
     private Accounts accounts = Accounts.none();
@@ -100,32 +100,32 @@ final class MessageStore {
     private int rowToRestate = NONE;
     private long restatedRowBytes;
 
-    /** Throws {@link MalformedException} if the tape has another format. It writes nothing yet. */
-    MessageStore(SessionContext context, Tape tape, boolean trades, long salt) {
+    /** Throws {@link MalformedException} if the session store has another format. It writes nothing yet. */
+    MessageStore(SessionContext context, SessionStore sessionStore, boolean trades, long salt) {
         random = new SplittableRandom(salt);
         this.context = context;
-        this.tape = tape;
-        sent = new SentOrders(tape);
-        names = new PassingNames(tape, this::nextSeq);
-        scopes = new MassScopes(tape);
-        quoted = new QuotedPairs(tape);
-        orders = new OrderTable(tape, sent, names, trades, salt);
-        messages = new StoredMessages(tape);
+        this.sessionStore = sessionStore;
+        sent = new SentOrders(sessionStore);
+        names = new TransientClOrdIds(sessionStore, this::nextSeq);
+        scopes = new MassScopes(sessionStore);
+        quoted = new QuotedPairs(sessionStore);
+        orders = new OrderTable(sessionStore, sent, names, trades, salt);
+        messages = new StoredMessages(sessionStore);
         recorded = new ReportCursor(context.markets().listing().shards());
         reportsFrom = new long[recorded.shards()];
         Execution report = new Execution();
         Decoder in = new Decoder();
-        for (long position = tape.start(); position < tape.end(); ) {
+        for (long position = sessionStore.start(); position < sessionStore.end(); ) {
             long at = position;
-            position = tape.read(at, in);
-            if (tape.kindAt(at).isMessage()) {
-                onMessage(tape.kindAt(at), in.varint(), position - at);
-                if (trades && tape.kindAt(at) == TapeRecord.EXECUTION) {
+            position = sessionStore.read(at, in);
+            if (sessionStore.kindAt(at).isMessage()) {
+                onMessage(sessionStore.kindAt(at), in.varint(), position - at);
+                if (trades && sessionStore.kindAt(at) == SessionStoreRecord.EXECUTION) {
                     report.read(in, in.varint());
                     ended.note(report);
                 }
             } else {
-                load(tape.kindAt(at), in, at);
+                load(sessionStore.kindAt(at), in, at);
             }
         }
         if (loadedVersion < FORMAT_VERSION) {
@@ -133,7 +133,7 @@ final class MessageStore {
         }
         predatesSentOrders = loadedVersion < 3 || upgradeSeq > 0;
         startedAt = new long[recorded.transferLane() + 1];
-        Arrays.setAll(startedAt, shard -> isRecorded(shard) ? tape.start() : NOWHERE);
+        Arrays.setAll(startedAt, shard -> isRecorded(shard) ? sessionStore.start() : NOWHERE);
         cursor = isNew() || !isAnyShardStarted() ? null : recorded.copy().inHistory(history);
         tableState = loadedVersion == 1 ? TableState.OLD_ROWS : tableState;
     }
@@ -187,7 +187,7 @@ final class MessageStore {
         return nextSeq;
     }
 
-    /** Every incoming message up to this one has been accepted by the venue, or has its answer on the tape. */
+    /** Every incoming message up to this one has been accepted by the venue, or has its answer on the session store. */
     long decidedSeq() {
         return decidedSeq;
     }
@@ -218,7 +218,7 @@ final class MessageStore {
 
     /** Whether a durable block holds a cursor for the shard. Otherwise its events could be missed after a failover. */
     boolean isStarted(int shard) {
-        return startedAt[shard] < tape.durable();
+        return startedAt[shard] < sessionStore.durable();
     }
 
     /**
@@ -284,10 +284,10 @@ final class MessageStore {
         return ((long) (firstOrigin >>> 2) << Integer.SIZE) + seq;
     }
 
-    /** After {@link #resetIn}. An engine may bring its numbers from a session that this tape knows nothing of. */
+    /** After {@link #resetIn}. An engine may bring its numbers from a session that this session store knows nothing of. */
     void beginAt(long logonSeq) {
         firstOriginSeq = logonSeq;
-        firstLogonSeq = tape.mayHavePredecessor() ? logonSeq : 0;
+        firstLogonSeq = sessionStore.mayHavePredecessor() ? logonSeq : 0;
     }
 
     /** Whether this incoming message may have been sent, and answered, under another key. */
@@ -382,38 +382,38 @@ final class MessageStore {
     void addSender(int partition, int shortSession) {
         long sender = sender(partition, shortSession);
         if (!senders.contains(sender)) {
-            logNumber(TapeRecord.SENDER, sender);
-            sendersEnd = tape.end();
+            logNumber(SessionStoreRecord.SENDER, sender);
+            sendersEnd = sessionStore.end();
             context.wake();
         }
         addSender(sender);
     }
 
     void send(PlainMessage message) {
-        long position = tape.end();
+        long position = sessionStore.end();
         message.write(beginMessage(message.kind(), nowMillis()));
         finishMessage(message.kind(), nextSeq++, position);
     }
 
     /** Returns the position for {@link #markWorking}. */
     long send(Execution execution) {
-        long position = tape.end();
+        long position = sessionStore.end();
         long nowMillis = nowMillis();
         execution.hasPublicId = context.hasPublicIds();
-        execution.write(beginMessage(TapeRecord.EXECUTION, nowMillis), nowMillis);
-        finishMessage(TapeRecord.EXECUTION, nextSeq++, position);
-        return tape.end() - 1;
+        execution.write(beginMessage(SessionStoreRecord.EXECUTION, nowMillis), nowMillis);
+        finishMessage(SessionStoreRecord.EXECUTION, nextSeq++, position);
+        return sessionStore.end() - 1;
     }
 
     /** Says of a report in the open block that its order now rests. */
     void markWorking(long position) {
-        tape.set(position, Execution.WORKING);
+        sessionStore.set(position, Execution.WORKING);
     }
 
     /** Notes that the message just sent answers an incoming one, which must not be acted on if it comes again. */
     void noteAnswered(long seq) {
         answered.add(seq);
-        logNumber(TapeRecord.ANSWERED, seq);
+        logNumber(SessionStoreRecord.ANSWERED, seq);
     }
 
     /** The client had every message up to {@code outSeq} when it sent the one numbered {@code inSeq}. */
@@ -424,7 +424,7 @@ final class MessageStore {
 
     /** Whether a block is due although nothing is to be sent. {@code lazily} leaves out mere movement. */
     boolean hasNews(long decided, boolean lazily) {
-        boolean news = changed || delivery.isDue() || tape.hasUnsealed() || (!lazily && decided != decidedSeq);
+        boolean news = changed || delivery.isDue() || sessionStore.hasUnsealed() || (!lazily && decided != decidedSeq);
         for (int shard = 0; !news && cursor != null && shard <= cursor.transferLane(); shard++) {
             news = cursor.position(shard) != recorded.position(shard) && !(lazily && isRecorded(shard));
         }
@@ -444,34 +444,34 @@ final class MessageStore {
         }
         boolean moved = false;
         if (rowToRestate != NONE || messages.isRestatementDue()) {
-            if (messages.mayRestateGradually(orders.tapeBytes())) {
+            if (messages.mayRestateGradually(orders.sessionStoreBytes())) {
                 restateSomeRows();
             } else {
                 moved = restateAndMove(mayMove);
             }
         }
-        delivery.record(tape);
+        delivery.record(sessionStore);
         logProgress();
         messages.trim(delivery.confirmedSeq());
         changed = false;
-        tape.seal(idle && !delivery.hasUnconfirmedReports(), orders.neededBytes(messages.restatedBytes()));
+        sessionStore.seal(idle && !delivery.hasUnconfirmedReports(), orders.neededBytes(messages.restatedBytes()));
         return moved;
     }
 
     /** All at once would hold up the session, and then funds, for milliseconds.  */
     private void restateSomeRows() {
-        long bytes = Math.max(LEAST_RESTATED_BYTES, tape.unsealedBytes() / 4);
+        long bytes = Math.max(LEAST_RESTATED_BYTES, sessionStore.unsealedBytes() / 4);
         if (rowToRestate == NONE) {
-            messages.onGradualRestatement(tape.align(), nextSeq);
-            restate(TapeRecord.GRADUAL_RESTATEMENT);
+            messages.onGradualRestatement(sessionStore.align(), nextSeq);
+            restate(SessionStoreRecord.GRADUAL_RESTATEMENT);
             rowToRestate = 1;
             restatedRowBytes = 0;
         }
-        long start = tape.end();
+        long start = sessionStore.end();
         rowToRestate = orders.restate(rowToRestate, bytes);
-        restatedRowBytes += tape.end() - start;
+        restatedRowBytes += sessionStore.end() - start;
         if (rowToRestate == NONE) {
-            logNumber(TapeRecord.ROWS_RESTATED, restatedRowBytes);
+            logNumber(SessionStoreRecord.ROWS_RESTATED, restatedRowBytes);
             messages.onRowsRestated(restatedRowBytes);
         }
     }
@@ -495,20 +495,20 @@ final class MessageStore {
     }
 
     private void write(StoredMessages.Copy message, long seq) {
-        long position = tape.end();
-        tape.begin(message.kind()).varint(seq).raw(message.rest());
+        long position = sessionStore.end();
+        sessionStore.begin(message.kind()).varint(seq).raw(message.rest());
         finishMessage(message.kind(), seq, position);
     }
 
-    private void finishMessage(TapeRecord kind, long seq, long position) {
-        tape.finish();
-        onMessage(kind, seq, tape.end() - position);
+    private void finishMessage(SessionStoreRecord kind, long seq, long position) {
+        sessionStore.finish();
+        onMessage(kind, seq, sessionStore.end() - position);
     }
 
-    private void onMessage(TapeRecord kind, long seq, long bytes) {
+    private void onMessage(SessionStoreRecord kind, long seq, long bytes) {
         messages.onMessage(bytes);
-        if (kind != TapeRecord.SESSION_MESSAGE) {
-            delivery.onMade(seq, kind == TapeRecord.EXECUTION);
+        if (kind != SessionStoreRecord.SESSION_MESSAGE) {
+            delivery.onMade(seq, kind == SessionStoreRecord.EXECUTION);
         }
     }
 
@@ -516,45 +516,49 @@ final class MessageStore {
         return TimeUnit.MICROSECONDS.toMillis(context.nowMicros());
     }
 
-    private Encoder beginMessage(TapeRecord kind, long nowMillis) {
+    private Encoder beginMessage(SessionStoreRecord kind, long nowMillis) {
         context.wake();
-        return tape.begin(kind).varint(nextSeq).varint(nowMillis);
+        return sessionStore.begin(kind).varint(nextSeq).varint(nowMillis);
     }
 
     /** The block's own record of progress completes it. */
     private void restate() {
-        messages.onRestatement(tape.align(), nextSeq);
+        messages.onRestatement(sessionStore.align(), nextSeq);
         rowToRestate = NONE;
-        restate(TapeRecord.RESTATEMENT);
+        restate(SessionStoreRecord.RESTATEMENT);
         messages.onRestated();
     }
 
-    private void restate(TapeRecord kind) {
-        Encoder out = tape.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
+    private void restate(SessionStoreRecord kind) {
+        Encoder out = sessionStore.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
         out.varint(history).varint(upgradeSeq).i32(firstOrigin);
-        tape.finish();
-        senders.forEach(sender -> logNumber(TapeRecord.SENDER, sender));
-        answered.forEach(seq -> logNumber(TapeRecord.ANSWERED, seq));
-        if (kind == TapeRecord.RESTATEMENT) {
+        sessionStore.finish();
+        senders.forEach(sender -> logNumber(SessionStoreRecord.SENDER, sender));
+        answered.forEach(seq -> logNumber(SessionStoreRecord.ANSWERED, seq));
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             orders.restate(1, Long.MAX_VALUE);
         }
         sent.restate();
         names.restate();
         scopes.restate();
         quoted.restate();
-        delivery.restate(tape);
+        delivery.restate(sessionStore);
         for (int shard = 0; shard < reportsFrom.length; shard++) {
             if (cursor != null && reportsFrom[shard] > Math.max(0, cursor.position(shard))) {
-                tape.begin(TapeRecord.REPORTS_FROM).varint(shard).varint(reportsFrom[shard]);
-                tape.finish();
+                sessionStore
+                        .begin(SessionStoreRecord.REPORTS_FROM)
+                        .varint(shard)
+                        .varint(reportsFrom[shard]);
+                sessionStore.finish();
             }
         }
         recorded = new ReportCursor(recorded.shards());
     }
 
     private void logProgress() {
-        Encoder out = tape.begin(TapeRecord.PROGRESS)
+        Encoder out = sessionStore
+                .begin(SessionStoreRecord.PROGRESS)
                 .varint(nextSeq)
                 .varint(decidedSeq)
                 .flag(idle);
@@ -563,27 +567,27 @@ final class MessageStore {
             long stamp = recorded.stamp(shard);
             if (cursor.position(shard) > recorded.position(shard) || cursor.stamp(shard) > stamp) {
                 recorded.advance(shard, cursor);
-                startedAt[shard] = Math.min(startedAt[shard], tape.end());
+                startedAt[shard] = Math.min(startedAt[shard], sessionStore.end());
                 out.varint(shard).varint(recorded.position(shard)).i32(recorded.chain(shard));
                 out.signed(recorded.stamp(shard) - stamp).flag(recorded.isInGap(shard));
             }
         }
-        tape.finish();
+        sessionStore.finish();
     }
 
-    private void logNumber(TapeRecord kind, long number) {
-        tape.begin(kind).varint(number);
-        tape.finish();
+    private void logNumber(SessionStoreRecord kind, long number) {
+        sessionStore.begin(kind).varint(number);
+        sessionStore.finish();
     }
 
-    private void load(TapeRecord kind, Decoder in, long position) {
+    private void load(SessionStoreRecord kind, Decoder in, long position) {
         switch (kind) {
             case RESTATEMENT, GRADUAL_RESTATEMENT -> {
                 loadedVersion = in.u8();
                 if (loadedVersion > FORMAT_VERSION) {
                     throw new MalformedException("the tape has another format");
                 }
-                if (kind == TapeRecord.RESTATEMENT) {
+                if (kind == SessionStoreRecord.RESTATEMENT) {
                     messages.onRestatement(position, in.varint());
                 } else {
                     messages.onGradualRestatement(position, in.varint());
@@ -621,10 +625,10 @@ final class MessageStore {
             default -> {}
         }
         orders.load(kind, in, loadedVersion);
-        loadSmallTables(kind == TapeRecord.GRADUAL_RESTATEMENT ? TapeRecord.RESTATEMENT : kind, in);
+        loadSmallTables(kind == SessionStoreRecord.GRADUAL_RESTATEMENT ? SessionStoreRecord.RESTATEMENT : kind, in);
     }
 
-    private void loadSmallTables(TapeRecord kind, Decoder in) {
+    private void loadSmallTables(SessionStoreRecord kind, Decoder in) {
         sent.load(kind, in);
         names.load(kind, in);
         scopes.load(kind, in);

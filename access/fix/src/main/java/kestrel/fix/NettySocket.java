@@ -8,7 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import kestrel.doors.Doors;
+import kestrel.apis.ApiServers;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +110,6 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
 
     @Override
     public void close() {
-        Doors.shut(channel);
+        ApiServers.shut(channel);
     }
 }

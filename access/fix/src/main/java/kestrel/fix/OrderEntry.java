@@ -42,14 +42,14 @@ import org.jspecify.annotations.Nullable;
 final class OrderEntry {
     /**
      * Beyond this the connection is not read. It is enough for a million requests a second, and a longer backlog is better
-     * kept in the socket: here it would be copied by each collection, and the tape's appends would queue behind it in funds.
+     * kept in the socket: here it would be copied by each collection, and the session store's appends would queue behind it in funds.
      */
     static final int MAX_UNDECIDED = 1 << 13;
 
     /** The same for those that wait for a shard, or were answered ahead of an undecided one. */
     private static final int MAX_UNFINISHED = 1 << 16;
 
-    /** A stall cannot hold back funds' denials, so fewer requests may wait if the tape has little room. In bytes. */
+    /** A stall cannot hold back funds' denials, so fewer requests may wait if the session store has little room. In bytes. */
     private static final int ROOM_PER_UNDECIDED = 1024;
 
     private static final int LEAST_UNDECIDED = 64;
@@ -71,7 +71,7 @@ final class OrderEntry {
     private final Undecided undecided = new Undecided();
     private final Request request = new Request();
     private final MassCancels massCancels;
-    private final CopyClock clock;
+    private final RetryClock clock;
     /** An order that waits in {@link #request}. No other message is read meanwhile, so nothing overtakes it. */
     private @Nullable Ticket parked;
 
@@ -86,7 +86,7 @@ final class OrderEntry {
             MessageStore store,
             Rejects rejects,
             StatusRequests statusRequests,
-            CopyClock clock) {
+            RetryClock clock) {
         this.clock = clock;
         massCancels = new MassCancels(this, venue, logon, store);
         this.venue = venue;
@@ -97,7 +97,7 @@ final class OrderEntry {
         this.statusRequests = statusRequests;
         writeAhead = new WriteAhead(
                 context,
-                store.tape,
+                store.sessionStore,
                 venue::noteSenders,
                 this::send,
                 (ticket, held) -> onUnsent(ticket, held, Reason.SHARD_RECOVERING));
@@ -107,7 +107,8 @@ final class OrderEntry {
     boolean hasRoom() {
         return parked == null
                 && undecided.size()
-                        < Math.clamp(store.tape.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)
+                        < Math.clamp(
+                                store.sessionStore.roomBytes() / ROOM_PER_UNDECIDED, LEAST_UNDECIDED, MAX_UNDECIDED)
                 && undecided.size() + store.answeredAhead() < MAX_UNFINISHED
                 && venue.client().outstanding() + undecided.size() < MAX_UNFINISHED
                 && statusRequests.hasRoom();
@@ -348,7 +349,8 @@ final class OrderEntry {
         }
         long firstMicros = clock.firstSentMicros(
                 ticket.seq, message.micros(FIX44Tags.SendingTime), message.micros(FIX44Tags.OrigSendingTime));
-        // Only the tape remembers a refusal, so one from another session, as under an earlier key, is forgotten
+        // Only the session store remembers a refusal, so one from another session, as under an earlier key, is
+        // forgotten
         // already.
         ticket.rememberedUntil =
                 store.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
@@ -433,7 +435,7 @@ final class OrderEntry {
         offer(ticket, request);
     }
 
-    /** For what the door turns down by what it knows now, which a first copy may not have met. */
+    /** For what the API turns down by what it knows now, which a first copy may not have met. */
     private void turnDown(Ticket ticket, Reason reason) {
         undecided.add(ticket);
         onDenied(ticket, ticket.account, reason);

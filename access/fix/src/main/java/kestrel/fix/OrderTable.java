@@ -28,7 +28,7 @@ import kestrel.state.Memory;
 import kestrel.state.RecordTable;
 
 /**
- * What a session knows by account and id. Each change goes to its tape. A row is one of:
+ * What a session knows by account and id. Each change goes to its session store. A row is one of:
  *
  * <ul>
  *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it trades, or
@@ -76,12 +76,12 @@ final class OrderTable {
     /** Odd and large, so that the twin keys of different pairs lie far apart. */
     private static final long TWIN_STEP = 0x9E3779B97F4A7C15L;
 
-    /** What a row usually takes on the tape, at most, and what a label adds. */
+    /** What a row usually takes on the session store, at most, and what a label adds. */
     private static final int ROW_BYTES = 40;
 
     private static final int LABEL_BYTES = 1 + RequestOptions.MAX_LABEL_CHARS;
 
-    /** A tape shrinks only once the table has been written again, after the last restatement and as many other records. */
+    /** A session store shrinks only once the table has been written again, after the last restatement and as many other records. */
     private static final int TAPE_TIMES = 3;
 
     /** For the messages that a session keeps, and leaves unconfirmed, when room is short. */
@@ -91,25 +91,25 @@ final class OrderTable {
 
     record Id(long account, long order) {}
 
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final SentOrders sent;
-    private final PassingNames names;
+    private final TransientClOrdIds names;
     private final boolean hasAliases;
     private final RecordTable rows;
     /** Of the orders whose label is not their own number. */
     private final RecordTable labels;
 
-    /** The rows that have been written since a gap last hid their orders' events. Not on the tape. */
+    /** The rows that have been written since a gap last hid their orders' events. Not on the session store. */
     private final BitSet current = new BitSet();
 
     private int orders;
     private int twins;
 
-    OrderTable(Tape tape, SentOrders sent, PassingNames names, boolean hasAliases, long salt) {
+    OrderTable(SessionStore sessionStore, SentOrders sent, TransientClOrdIds names, boolean hasAliases, long salt) {
         this.names = names;
         this.hasAliases = hasAliases;
         this.sent = sent;
-        this.tape = tape;
+        this.sessionStore = sessionStore;
         Memory memory = new Memory();
         rows = memory.newTable(FIELDS);
         labels = memory.newTable(LABEL_FIELDS);
@@ -120,14 +120,14 @@ final class OrderTable {
         return orders;
     }
 
-    /** Whether the tape could still shrink, and so take the reports of their ends, if the table had another order. */
+    /** Whether the session store could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        return neededFor(sent.size() + 1, 0) <= tape.roomBytes();
+        return neededFor(sent.size() + 1, 0) <= sessionStore.roomBytes();
     }
 
     /** The same for only those that are on their way. */
     boolean hasRoomForSent() {
-        return neededBytes(0) <= tape.roomBytes();
+        return neededBytes(0) <= sessionStore.roomBytes();
     }
 
     /** The same for the replaces that are on their way. The first to rename one of the table's orders adds an alias and a label. */
@@ -136,22 +136,22 @@ final class OrderTable {
         boolean grows = row == NONE
                 ? sent.labelOf(account, id) != null
                 : label(row).isEmpty() || idOf(account, label(row)) == id;
-        return !grows || neededFor((long) sent.size() + names.pending(), 0) <= tape.roomBytes();
+        return !grows || neededFor((long) sent.size() + names.pending(), 0) <= sessionStore.roomBytes();
     }
 
-    /** How long the tape may have to become for that. Rows that have gone take room for as long as their restatement is the last. */
+    /** How long the session store may have to become for that. Rows that have gone take room for as long as their restatement is the last. */
     long neededBytes(long restatedBytes) {
         return neededFor(sent.size(), restatedBytes);
     }
 
     private long neededFor(long moreOrders, long restatedBytes) {
-        long rowBytes = tapeBytes() + moreOrders * (ROW_BYTES + LABEL_BYTES);
-        long messageBytes = Math.clamp(tape.roomBytes() / 2, LEAST_MESSAGE_BYTES, MOST_MESSAGE_BYTES);
+        long rowBytes = sessionStoreBytes() + moreOrders * (ROW_BYTES + LABEL_BYTES);
+        long messageBytes = Math.clamp(sessionStore.roomBytes() / 2, LEAST_MESSAGE_BYTES, MOST_MESSAGE_BYTES);
         return TAPE_TIMES * Math.max(rowBytes, restatedBytes) + (rowBytes == 0 ? 0 : messageBytes);
     }
 
     /** About the most that a restatement takes. */
-    long tapeBytes() {
+    long sessionStoreBytes() {
         return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
     }
 
@@ -421,8 +421,8 @@ final class OrderTable {
         int row = rows.find(account, id);
         if (row != NONE && rows.get(row, ORDER) == order) {
             drop(row);
-            tape.begin(TapeRecord.ROW_GONE).varint(account).varint(id);
-            tape.finish();
+            sessionStore.begin(SessionStoreRecord.ROW_GONE).varint(account).varint(id);
+            sessionStore.finish();
         }
     }
 
@@ -454,7 +454,7 @@ final class OrderTable {
         return slots().filter(this::isOrder).mapToObj(rows::keyA).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Keeps the guards, and the rows about these orders and these accounts. The tape needs a restatement afterwards. */
+    /** Keeps the guards, and the rows about these orders and these accounts. The session store needs a restatement afterwards. */
     void retain(List<OpenOrder> open, LongPredicate accounts) {
         Set<Id> kept = new HashSet<>();
         open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
@@ -462,11 +462,11 @@ final class OrderTable {
                 .forEach(this::drop);
     }
 
-    /** Writes rows again, from this slot on, until the tape has grown by so much. Returns the next slot, or {@code NONE} after the last. */
+    /** Writes rows again, from this slot on, until the session store has grown by so much. Returns the next slot, or {@code NONE} after the last. */
     int restate(int firstRow, long bytes) {
-        long start = tape.end();
+        long start = sessionStore.end();
         int row = firstRow;
-        for (; row < rows.slotLimit() && tape.end() - start < bytes; row++) {
+        for (; row < rows.slotLimit() && sessionStore.end() - start < bytes; row++) {
             if (rows.inUse(row)) {
                 log(row);
             }
@@ -474,11 +474,11 @@ final class OrderTable {
         return row < rows.slotLimit() ? row : NONE;
     }
 
-    /** Takes a record of the tape as it is loaded. */
-    void load(TapeRecord kind, Decoder in, int format) {
-        if (kind == TapeRecord.RESTATEMENT) {
+    /** Takes a record of the session store as it is loaded. */
+    void load(SessionStoreRecord kind, Decoder in, int format) {
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             slots().forEach(this::drop);
-        } else if (kind == TapeRecord.ROW) {
+        } else if (kind == SessionStoreRecord.ROW) {
             long account = in.varint();
             long id = in.varint();
             int row = put(account, id, id ^ in.varint());
@@ -486,7 +486,7 @@ final class OrderTable {
                 rows.set(row, field, in.varint());
             }
             putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
-        } else if (kind == TapeRecord.ROW_GONE) {
+        } else if (kind == SessionStoreRecord.ROW_GONE) {
             drop(rows.find(in.varint(), in.varint()));
         }
     }
@@ -566,7 +566,10 @@ final class OrderTable {
     }
 
     private void log(int row) {
-        Encoder out = tape.begin(TapeRecord.ROW).varint(rows.keyA(row)).varint(rows.keyB(row));
+        Encoder out = sessionStore
+                .begin(SessionStoreRecord.ROW)
+                .varint(rows.keyA(row))
+                .varint(rows.keyB(row));
         out.varint(rows.keyB(row) ^ rows.get(row, ORDER));
         for (int field = ORDER + 1; field < FIELDS; field++) {
             out.varint(rows.get(row, field));
@@ -575,7 +578,7 @@ final class OrderTable {
         if (!label.isEmpty()) {
             out.text(label);
         }
-        tape.finish();
+        sessionStore.finish();
     }
 
     private IntStream slots() {

@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBuf;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.Decoder;
 
-/** Sends what is durable on the tape, as fast as the socket takes it. A resend reads the same tape again. */
+/** Sends what is durable on the session store, as fast as the socket takes it. A resend reads the same session store again. */
 final class Outbound {
     /** Small, so that the client reads the start of a burst while the rest is rendered. */
     private static final int BYTES_PER_WRITE = 8 << 10;
@@ -16,7 +16,7 @@ final class Outbound {
     private final SessionContext context;
     private final Connection connection;
     private final Logon logon;
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final Delivery delivery;
     private final Decoder record = new Decoder();
     private final Execution execution = new Execution();
@@ -32,15 +32,15 @@ final class Outbound {
     private long afterLogonSeq;
     private long resentMessages;
 
-    /** Starts with the message of that number, which is yet to be written to the tape. */
+    /** Starts with the message of that number, which is yet to be written to the session store. */
     Outbound(SessionContext context, Connection connection, Logon logon, MessageStore store, long firstSeq) {
         this.context = context;
         this.connection = connection;
         this.logon = logon;
-        tape = store.tape;
+        sessionStore = store.sessionStore;
         delivery = store.delivery;
         nextSeq = firstSeq;
-        position = tape.end();
+        position = sessionStore.end();
     }
 
     long position() {
@@ -55,13 +55,13 @@ final class Outbound {
         return nextSeq;
     }
 
-    /** For when the stored messages have been written again, from the tape's start. Not for use during a resend. */
+    /** For when the stored messages have been written again, from the session store's start. Not for use during a resend. */
     void onMoved() {
         Decoder in = new Decoder();
-        position = tape.start();
-        for (long next; position < tape.end(); position = next) {
-            next = tape.read(position, in);
-            if (tape.kindAt(position).isMessage() && in.varint() >= nextSeq) {
+        position = sessionStore.start();
+        for (long next; position < sessionStore.end(); position = next) {
+            next = sessionStore.read(position, in);
+            if (sessionStore.kindAt(position).isMessage() && in.varint() >= nextSeq) {
                 return;
             }
         }
@@ -72,7 +72,7 @@ final class Outbound {
     }
 
     boolean isDone() {
-        return position == tape.end() && !isResending();
+        return position == sessionStore.end() && !isResending();
     }
 
     /** An end of zero means all. A request made during a resend widens it. */
@@ -82,7 +82,7 @@ final class Outbound {
             boolean widen = isResending();
             lastOwedSeq = widen ? Math.max(lastOwedSeq, last) : last;
             owedSeq = widen ? Math.min(owedSeq, first) : first;
-            resendPosition = tape.start();
+            resendPosition = sessionStore.start();
         }
     }
 
@@ -95,7 +95,7 @@ final class Outbound {
     boolean pump() {
         ClientSocket socket = connection.socket;
         // Only what has been sent is confirmed, so a trim that passes this place takes no message with it.
-        position = Math.max(position, tape.start());
+        position = Math.max(position, sessionStore.start());
         for (int left = WRITES_PER_TURN; left > 0 && hasWork() && socket.isWritable(); left--) {
             write(socket);
         }
@@ -116,7 +116,7 @@ final class Outbound {
     }
 
     private boolean hasWork() {
-        return isResending() || position < tape.durable();
+        return isResending() || position < sessionStore.durable();
     }
 
     boolean isResending() {
@@ -124,8 +124,8 @@ final class Outbound {
     }
 
     private void sendNext(ByteBuf out, long nowMillis) {
-        TapeRecord kind = tape.kindAt(position);
-        position = tape.read(position, record);
+        SessionStoreRecord kind = sessionStore.kindAt(position);
+        position = sessionStore.read(position, record);
         if (kind.isMessage()) {
             sentSeq = record.varint();
             nextSeq = sentSeq + 1;
@@ -139,14 +139,14 @@ final class Outbound {
     }
 
     private void resendNext(ByteBuf out, long nowMillis) {
-        resendPosition = Math.max(resendPosition, tape.start());
+        resendPosition = Math.max(resendPosition, sessionStore.start());
         if (resendPosition >= position) {
             fillGap(lastOwedSeq + 1, out, nowMillis);
             return;
         }
-        TapeRecord kind = tape.kindAt(resendPosition);
-        resendPosition = tape.read(resendPosition, record);
-        long seq = kind.isMessage() && kind != TapeRecord.SESSION_MESSAGE ? record.varint() : 0;
+        SessionStoreRecord kind = sessionStore.kindAt(resendPosition);
+        resendPosition = sessionStore.read(resendPosition, record);
+        long seq = kind.isMessage() && kind != SessionStoreRecord.SESSION_MESSAGE ? record.varint() : 0;
         if (seq >= owedSeq) {
             fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
             if (isResending()) {
@@ -167,15 +167,15 @@ final class Outbound {
         }
     }
 
-    private void render(TapeRecord kind, long seq, boolean again, ByteBuf out, long nowMillis) {
+    private void render(SessionStoreRecord kind, long seq, boolean again, ByteBuf out, long nowMillis) {
         long madeMillis = record.varint();
-        String type = kind == TapeRecord.EXECUTION ? "8" : record.text();
+        String type = kind == SessionStoreRecord.EXECUTION ? "8" : record.text();
         Wire wire = connection.wire.begin(logon.venue(), logon.firm(), type, seq, nowMillis);
         if (again) {
             // Another gateway's clock may have been ahead, and engines reject a message first sent in the future.
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, Math.min(madeMillis, nowMillis));
         }
-        if (kind == TapeRecord.EXECUTION) {
+        if (kind == SessionStoreRecord.EXECUTION) {
             execution.read(record, madeMillis);
             execution.render(wire, context.markets(), madeMillis);
             if (logon.isDropCopy()) {

@@ -14,7 +14,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** An outgoing message other than an {@link Execution}. These are few, so the tape holds their fields as text. */
+/** An outgoing message other than an {@link Execution}. These are few, so the session store holds their fields as text. */
 final class PlainMessage {
     /** The types that a resend replaces by a gap fill. */
     private static final String SESSION_TYPES = "01245A";
@@ -66,8 +66,8 @@ final class PlainMessage {
         return safe.toString();
     }
 
-    TapeRecord kind() {
-        return SESSION_TYPES.contains(type) ? TapeRecord.SESSION_MESSAGE : TapeRecord.NOTICE;
+    SessionStoreRecord kind() {
+        return SESSION_TYPES.contains(type) ? SessionStoreRecord.SESSION_MESSAGE : SessionStoreRecord.NOTICE;
     }
 
     void write(Encoder out) {

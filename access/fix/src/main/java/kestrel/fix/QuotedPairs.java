@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pairs that a session has quoted for each account, whether the ladder there is its own, and whether any of that stands or is
- * on its way. Kept on its tape.
+ * on its way. Kept on its session store.
  */
 final class QuotedPairs {
     static final int MAX_PAIRS = 16_384;
@@ -36,7 +36,7 @@ final class QuotedPairs {
 
     record Key(long account, int pair) {}
 
-    /** What the tape has of a pair. */
+    /** What the session store has of a pair. */
     private record Stored(boolean isOwn, int levels, boolean isOnItsWay, long lastId) {}
 
     record Level(long quoteId, Side side, long price) {}
@@ -91,20 +91,20 @@ final class QuotedPairs {
         }
     }
 
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final NavigableMap<Key, Quoted> pairs =
             new TreeMap<>(Comparator.comparingLong(Key::account).thenComparingInt(Key::pair));
     private long acceptances;
     private boolean mayHaveUnused = true;
 
-    QuotedPairs(Tape tape) {
-        this.tape = tape;
+    QuotedPairs(SessionStore sessionStore) {
+        this.sessionStore = sessionStore;
     }
 
     /** Goes before a quote that places levels is sent. Returns false if there is no room. */
     boolean add(Request quote) {
         if (pairs.size() >= MAX_PAIRS && mayHaveUnused && !has(quote.account, quote.pair)) {
-            // The tape forgets them at its next restatement.
+            // The session store forgets them at its next restatement.
             pairs.values().removeIf(quoted -> !quoted.isInUse());
             mayHaveUnused = false;
         }
@@ -272,10 +272,10 @@ final class QuotedPairs {
         pairs.forEach((key, quoted) -> write(key, quoted.stored()));
     }
 
-    void load(TapeRecord kind, Decoder in) {
-        if (kind == TapeRecord.RESTATEMENT) {
+    void load(SessionStoreRecord kind, Decoder in) {
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             clear();
-        } else if (kind == TapeRecord.QUOTED_PAIR) {
+        } else if (kind == SessionStoreRecord.QUOTED_PAIR) {
             Quoted quoted = new Quoted();
             pairs.put(new Key(in.varint(), in.count()), quoted);
             quoted.isOwn = in.flag();
@@ -307,13 +307,14 @@ final class QuotedPairs {
     }
 
     private void write(Key key, Stored stored) {
-        tape.begin(TapeRecord.QUOTED_PAIR)
+        sessionStore
+                .begin(SessionStoreRecord.QUOTED_PAIR)
                 .varint(key.account)
                 .varint(key.pair)
                 .flag(stored.isOwn)
                 .signed(stored.levels)
                 .flag(stored.isOnItsWay)
                 .varint(stored.lastId);
-        tape.finish();
+        sessionStore.finish();
     }
 }

@@ -15,8 +15,8 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.funds.Fate;
 
 /**
- * Reports a reversed trade as a trade cancel. Its order may have ended long ago, so the tape is searched for the fill.
- * Where the tape no longer reaches back to the trade, nothing says which of an account's sessions had it, and each is told.
+ * Reports a reversed trade as a trade cancel. Its order may have ended long ago, so the session store is searched for the fill.
+ * Where the session store no longer reaches back to the trade, nothing says which of an account's sessions had it, and each is told.
  */
 final class Reversals {
     /** How far a gateway's clock may have been behind the venue's. */
@@ -93,11 +93,11 @@ final class Reversals {
         advance();
     }
 
-    /** A tape starts with its session, unless funds dropped an earlier one, or a restore did. */
+    /** A session store starts with its session, unless funds dropped an earlier one, or a restore did. */
     private boolean reachesTrade(Inquiry inquiry) {
         long tradeMicros = inquiry.order.reversal.tradeTimeMicros;
-        return (store.tape.start() == 0
-                        && !store.tape.mayBeForgotten()
+        return (store.sessionStore.start() == 0
+                        && !store.sessionStore.mayBeForgotten()
                         && context.markets().listing().historyAt(tradeMicros) == store.history())
                 || TimeUnit.MICROSECONDS.toMillis(tradeMicros) - CLOCK_MARGIN_MILLIS > inquiry.firstMillis;
     }
@@ -174,18 +174,18 @@ final class Reversals {
 
     private Inquiry search(Report reversal) {
         Inquiry inquiry = new Inquiry(reversal.copy());
-        Tape tape = store.tape;
+        SessionStore sessionStore = store.sessionStore;
         Decoder in = new Decoder();
-        for (long at = tape.start(); at < tape.end(); ) {
-            TapeRecord kind = tape.kindAt(at);
-            at = tape.read(at, in);
+        for (long at = sessionStore.start(); at < sessionStore.end(); ) {
+            SessionStoreRecord kind = sessionStore.kindAt(at);
+            at = sessionStore.read(at, in);
             if (!kind.isMessage()) {
                 continue;
             }
             in.varint();
             long madeMillis = in.varint();
             inquiry.firstMillis = Math.min(inquiry.firstMillis, madeMillis);
-            if (kind == TapeRecord.EXECUTION) {
+            if (kind == SessionStoreRecord.EXECUTION) {
                 execution.read(in, madeMillis);
                 inquiry.order.onReport(execution);
             }

@@ -44,15 +44,15 @@ final class SentOrders {
         }
     }
 
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final Map<OrderTable.Id, Sent> orders = new LinkedHashMap<>();
     private long acceptances;
 
-    SentOrders(Tape tape) {
-        this.tape = tape;
+    SentOrders(SessionStore sessionStore) {
+        this.sessionStore = sessionStore;
     }
 
-    /** The order must not reach the funds log before the tape's present end. */
+    /** The order must not reach the funds log before the session store's present end. */
     Sent add(Request order) {
         OrderTable.Id key = new OrderTable.Id(order.account, order.clientOrderId);
         Sent sent = orders.get(key);
@@ -116,7 +116,7 @@ final class SentOrders {
         return sent != null && sent.acceptedAt > 0;
     }
 
-    /** Writes nothing, as the order's row on the tape says the same. */
+    /** Writes nothing, as the order's row on the session store says the same. */
     void onRowWritten(long account, long id) {
         if (!orders.isEmpty()) {
             orders.remove(new OrderTable.Id(account, id));
@@ -146,12 +146,12 @@ final class SentOrders {
         return orders.keySet().stream().map(OrderTable.Id::account).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The tape needs a restatement afterwards. */
+    /** The session store needs a restatement afterwards. */
     void clear() {
         orders.clear();
     }
 
-    /** The tape needs a restatement afterwards. */
+    /** The session store needs a restatement afterwards. */
     void removeAllOf(Accounts accounts) {
         orders.keySet().removeIf(id -> accounts.contains(id.account()));
     }
@@ -160,29 +160,35 @@ final class SentOrders {
         orders.values().forEach(this::log);
     }
 
-    /** Takes a record of the tape as it is loaded. */
-    void load(TapeRecord kind, Decoder in) {
-        if (kind == TapeRecord.RESTATEMENT) {
+    /** Takes a record of the session store as it is loaded. */
+    void load(SessionStoreRecord kind, Decoder in) {
+        if (kind == SessionStoreRecord.RESTATEMENT) {
             clear();
-        } else if (kind == TapeRecord.ORDER_SENT) {
+        } else if (kind == SessionStoreRecord.ORDER_SENT) {
             OrderTable.Id id = new OrderTable.Id(in.varint(), in.varint());
             String label = in.hasRemaining() ? RequestOptions.readLabel(in) : Long.toString(id.order());
             orders.put(id, new Sent(id, label, 0));
-        } else if (kind == TapeRecord.SENT_ORDER_GONE) {
+        } else if (kind == SessionStoreRecord.SENT_ORDER_GONE) {
             orders.remove(new OrderTable.Id(in.varint(), in.varint()));
         }
     }
 
     private void log(Sent sent) {
-        var out = tape.begin(TapeRecord.ORDER_SENT).varint(sent.id.account()).varint(sent.id.order());
+        var out = sessionStore
+                .begin(SessionStoreRecord.ORDER_SENT)
+                .varint(sent.id.account())
+                .varint(sent.id.order());
         if (Ids.numberOf(sent.label) != sent.id.order()) {
             out.text(sent.label);
         }
-        tape.finish();
+        sessionStore.finish();
     }
 
     private void logGone(OrderTable.Id id) {
-        tape.begin(TapeRecord.SENT_ORDER_GONE).varint(id.account()).varint(id.order());
-        tape.finish();
+        sessionStore
+                .begin(SessionStoreRecord.SENT_ORDER_GONE)
+                .varint(id.account())
+                .varint(id.order());
+        sessionStore.finish();
     }
 }

@@ -12,13 +12,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import kestrel.apis.Stall;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
 import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
-import kestrel.doors.Stall;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
@@ -49,7 +49,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final String TAPE_AWAY =
             "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
 
-    /** A Logon sits out a failover of its tape's partition. */
+    /** A Logon sits out a failover of its session store's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
 
     /** A Logon waits this long for room, such as that of the connection which it replaces. */
@@ -60,7 +60,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final long DRAIN_NANOS = 1_000_000_000;
 
     private enum Stage {
-        /** Loading the tape, and then catching up. Nothing has been sent. */
+        /** Loading the session store, and then catching up. Nothing has been sent. */
         OPENING,
         OPEN,
         /** The client has logged out or gone, and its last requests are getting their reports. */
@@ -71,9 +71,9 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private final Connection connection;
-    private final DoorThread thread;
+    private final ApiThread thread;
     private final Logon logon;
-    private final Seats.Seat seat;
+    private final SessionQuotas.Seat seat;
     private final Client keeper;
     private final FreshStart fresh;
     private final long heartbeatNanos;
@@ -87,9 +87,9 @@ final class Session implements SessionContext, Inbound.Listener {
     /** The Logout's text, which waits until the same block can say that all before it has been sent. */
     private @Nullable String farewell;
 
-    private @Nullable TapeSearch search;
+    private @Nullable SessionStoreSearch search;
     private boolean clientLoggedOut;
-    private final CopyClock clock;
+    private final RetryClock clock;
     private Markets markets;
     private boolean awake;
     private long stageNanos;
@@ -106,7 +106,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private record Parts(
             MessageStore store, Outbound outbound, Inbound inbound, VenueSession venue, Confirmations confirmations) {}
 
-    Session(Connection connection, Logon logon, Seats.Seat seat) {
+    Session(Connection connection, Logon logon, SessionQuotas.Seat seat) {
         this.seat = seat;
         this.connection = connection;
         this.thread = connection.thread;
@@ -114,7 +114,7 @@ final class Session implements SessionContext, Inbound.Listener {
         markets = thread.directory().markets();
         heartbeatNanos = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stageNanos = thread.platform().nanos();
-        clock = new CopyClock(thread.platform(), logon.seq());
+        clock = new RetryClock(thread.platform(), logon.seq());
         fresh = new FreshStart(this, thread, logon);
         // A client of its own, so that the last block can be written after trading has stopped.
         ClientOptions options = thread.clientOptions(logon.login());
@@ -129,7 +129,7 @@ final class Session implements SessionContext, Inbound.Listener {
                 thread.atEndOfTurn(() -> Session.this.onFailure(failure));
             }
         });
-        openTape();
+        openSessionStore();
     }
 
     boolean isOver() {
@@ -144,7 +144,7 @@ final class Session implements SessionContext, Inbound.Listener {
                         && resetting == null
                         && parts.outbound.sentSeq() > 0
                         && !parts.confirmations.isStalled()
-                        && parts.store.tape.end() - parts.store.tape.durable() < MAX_UNWRITTEN_BYTES
+                        && parts.store.sessionStore.end() - parts.store.sessionStore.durable() < MAX_UNWRITTEN_BYTES
                         && parts.venue.hasRoom());
     }
 
@@ -281,7 +281,7 @@ final class Session implements SessionContext, Inbound.Listener {
                 || (parts == null && stopped.code().equals("at_capacity"))) {
             turnAway(String.valueOf(stopped.getMessage()));
         } else {
-            // No number can be used without the tape. The client sees a dropped connection, and comes back.
+            // No number can be used without the session store. The client sees a dropped connection, and comes back.
             thread.platform().note("FIX session of key " + logon.login() + " dropped: " + stopped.getMessage());
             abort();
         }
@@ -344,7 +344,7 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     @Override
-    public long tapePass() {
+    public long sessionStorePass() {
         return thread.directory().venue().digestOfKeys();
     }
 
@@ -385,21 +385,21 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     /**
-     * The Logon is judged on a copy of the tape, so that a refusal does not disturb a connection that has the session. The
+     * The Logon is judged on a copy of the session store, so that a refusal does not disturb a connection that has the session. The
      * pass changes with the keys, so it is turned down while this gateway and funds differ about those.
      */
-    private void openTape() {
+    private void openSessionStore() {
         if (stage == Stage.OVER) {
             return;
         }
         seat.onLoaded();
-        search = new TapeSearch(this, keeper, logon, remote -> {
+        search = new SessionStoreSearch(this, keeper, logon, remote -> {
             if (remote == null || !seat.mayLoad(remote.end() - remote.start())) {
-                after(RETRY_DELAY, this::openTape);
+                after(RETRY_DELAY, this::openSessionStore);
             } else {
                 clock.set(remote.openedMicros());
                 learn(keeper.markets());
-                Tape.load(this, remote, copy -> withStore(copy, this::judge));
+                SessionStore.load(this, remote, copy -> withStore(copy, this::judge));
             }
         });
         search.start();
@@ -413,15 +413,18 @@ final class Session implements SessionContext, Inbound.Listener {
                 .orElse(null);
     }
 
-    private void withStore(@Nullable Tape tape, Consumer<MessageStore> sequel) {
-        if (tape == null) {
-            after(RETRY_DELAY, this::openTape);
+    private void withStore(@Nullable SessionStore sessionStore, Consumer<MessageStore> sequel) {
+        if (sessionStore == null) {
+            after(RETRY_DELAY, this::openSessionStore);
             return;
         }
         MessageStore store;
         try {
             store = new MessageStore(
-                    this, tape, !logon.isDropCopy(), thread.platform().random().nextLong());
+                    this,
+                    sessionStore,
+                    !logon.isDropCopy(),
+                    thread.platform().random().nextLong());
         } catch (MalformedException _) {
             turnAway("unsupported_version: another release recorded this session; use another gateway or SenderCompID");
             return;
@@ -436,9 +439,9 @@ final class Session implements SessionContext, Inbound.Listener {
             return;
         }
         seat.onLoaded();
-        Runnable takeOver =
-                () -> requireNonNull(search).settle(() -> copy.tape.takeOver(tape -> withStore(tape, this::begin)));
-        if (!seat.hold(copy.tape.heldBytes())) {
+        Runnable takeOver = () -> requireNonNull(search)
+                .settle(() -> copy.sessionStore.takeOver(sessionStore -> withStore(sessionStore, this::begin)));
+        if (!seat.hold(copy.sessionStore.heldBytes())) {
             turnAway(SHORT_OF_MEMORY);
         } else if (logon.isDropCopy() && fresh.isNeeded(copy, history())) {
             fresh.prepare(copy, takeOver);
@@ -534,8 +537,8 @@ final class Session implements SessionContext, Inbound.Listener {
         if (stage == Stage.ENDING && open.outbound.position() > position) {
             stageNanos = nowNanos;
         }
-        boolean crowded = store.tape.isWriting() && nowNanos - sealedNanos < BLOCK_GAP_NANOS;
-        if (stage == Stage.OVER || crowded || !store.tape.canSeal() || !open.venue.maySeal()) {
+        boolean crowded = store.sessionStore.isWriting() && nowNanos - sealedNanos < BLOCK_GAP_NANOS;
+        if (stage == Stage.OVER || crowded || !store.sessionStore.canSeal() || !open.venue.maySeal()) {
             return more;
         }
         long decided = open.venue.entry.decidedSeq(open.inbound.expected());
@@ -547,7 +550,7 @@ final class Session implements SessionContext, Inbound.Listener {
             }
             open.venue.writeAhead.release();
         } else if (stage == Stage.ENDING
-                && !store.tape.isWriting()
+                && !store.sessionStore.isWriting()
                 && (!connection.socket.isOpen() || isOverWith(open, nowNanos))) {
             finish();
             connection.closeSoon();
@@ -604,13 +607,13 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void checkLimits(MessageStore store) {
-        long neededBytes = store.tape.heldBytes() + readAhead.heldBytes();
+        long neededBytes = store.sessionStore.heldBytes() + readAhead.heldBytes();
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             store.ended.clear();
         }
         if (!seat.hold(neededBytes + store.ended.heldBytes())) {
             logOut(SHORT_OF_MEMORY);
-        } else if (store.tape.length() > LogonRules.MAX_TAPE_BYTES) {
+        } else if (store.sessionStore.length() > LogonRules.MAX_TAPE_BYTES) {
             logOut(TOO_SLOW);
         } else if (store.orders.orders() > OrderTable.MAX_ORDERS) {
             logOut("at_capacity: a session follows at most " + OrderTable.MAX_ORDERS + " orders; name fewer accounts");
@@ -626,7 +629,7 @@ final class Session implements SessionContext, Inbound.Listener {
     private void keepAlive(Parts open, long nowNanos) {
         MessageStore store = open.store;
         long allowanceNanos = logon.allowanceNanos();
-        if (probing && open.outbound.sentSeq() < probeSeq && store.tape.isWriting()) {
+        if (probing && open.outbound.sentSeq() < probeSeq && store.sessionStore.isWriting()) {
             // It leaves only once it is durable, and that wait is the venue's.
             probedNanos = nowNanos;
         }

@@ -32,13 +32,13 @@ interface SessionContext {
     /** Takes a listing that may be later than the gateway's. */
     void learn(Markets other);
 
-    /** See {@link kestrel.doors.Directory#hasPublicIds}. */
+    /** See {@link kestrel.apis.Directory#hasPublicIds}. */
     boolean hasPublicIds();
 
     long nowMicros();
 
     long nanos();
 
-    /** See {@link kestrel.protocol.funds.TapeCall.Open}. */
-    long tapePass();
+    /** See {@link kestrel.protocol.funds.SessionStoreCall.Open}. */
+    long sessionStorePass();
 }

@@ -234,7 +234,7 @@ final class StatusRequests {
         return told == null || told.filled() < state.filled() ? state : told;
     }
 
-    /** One at a time, since an answer can take a good part of the tape. */
+    /** One at a time, since an answer can take a good part of the session store. */
     private void listOrders(Ticket ticket, Runnable done) {
         if (listing) {
             throw new Denied(Reason.OVERLOADED);

@@ -11,8 +11,8 @@ import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a tape is restated and how much of it stays. Messages stay for resending until the client has shown that it
- * has them, and enough messages have followed them. A tape that is mostly other records has its messages moved to its end.
+ * Decides when a session store is restated and how much of it stays. Messages stay for resending until the client has shown that it
+ * has them, and enough messages have followed them. A session store that is mostly other records has its messages moved to its end.
  */
 final class StoredMessages {
     private static final int HISTORY_BYTES = 1 << 20;
@@ -22,20 +22,20 @@ final class StoredMessages {
     /** A restatement holds up the reports behind it, so while it is small it is made rare. */
     private static final int RARE_RESTATEMENT_BYTES = 4 << 20;
 
-    /** Keeps the tape of the largest table within its limit. */
+    /** Keeps the session store of the largest table within its limit. */
     private static final int MOST_BETWEEN_BYTES = 16 << 20;
 
-    /** Messages are moved if the tape is at least this many times as long as they are. */
+    /** Messages are moved if the session store is at least this many times as long as they are. */
     private static final int SPARSE = 4;
 
     /** A message's record, from after its MsgSeqNum. */
-    record Copy(TapeRecord kind, long seq, Encoder rest) {
+    record Copy(SessionStoreRecord kind, long seq, Encoder rest) {
         /** Null for one that means nothing under other numbers. */
         @Nullable
         Copy afterReset() {
-            Encoder kept = kind == TapeRecord.EXECUTION
+            Encoder kept = kind == SessionStoreRecord.EXECUTION
                     ? rest
-                    : kind == TapeRecord.NOTICE ? PlainMessage.withoutRefSeqNum(rest) : null;
+                    : kind == SessionStoreRecord.NOTICE ? PlainMessage.withoutRefSeqNum(rest) : null;
             return kept == null ? null : new Copy(kind, seq, kept);
         }
 
@@ -43,14 +43,16 @@ final class StoredMessages {
             return new Copy(
                     kind,
                     seq,
-                    kind == TapeRecord.EXECUTION ? Execution.markPossResend(rest) : PlainMessage.markPossResend(rest));
+                    kind == SessionStoreRecord.EXECUTION
+                            ? Execution.markPossResend(rest)
+                            : PlainMessage.markPossResend(rest));
         }
     }
 
     /** Where a restatement starts, the first message after it, and the bytes of all the messages before it. */
     private record Mark(long position, long seq, long messageBytes) {}
 
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
     /** Of a gradual restatement that is under way. */
     private @Nullable Mark unfinished;
@@ -58,8 +60,8 @@ final class StoredMessages {
     private long messageBytes;
     private long restatedBytes;
 
-    StoredMessages(Tape tape) {
-        this.tape = tape;
+    StoredMessages(SessionStore sessionStore) {
+        this.sessionStore = sessionStore;
     }
 
     boolean isEmpty() {
@@ -68,8 +70,8 @@ final class StoredMessages {
 
     /** Confirmed messages give way before a key's many sessions fill its room with them. */
     int historyBytes() {
-        return tape.isTight()
-                ? Math.clamp(tape.roomBytes() / 4, LEAST_HISTORY_BYTES, TIGHT_HISTORY_BYTES)
+        return sessionStore.isTight()
+                ? Math.clamp(sessionStore.roomBytes() / 4, LEAST_HISTORY_BYTES, TIGHT_HISTORY_BYTES)
                 : HISTORY_BYTES;
     }
 
@@ -92,17 +94,18 @@ final class StoredMessages {
         restatedBytes = bytes;
     }
 
-    /** Whether the tape has room to be restated gradually, and so many messages that moving them would not pay. */
+    /** Whether the session store has room to be restated gradually, and so many messages that moving them would not pay. */
     boolean mayRestateGradually(long tableBytes) {
         Mark last = marks.getLast();
-        return !tape.isTight()
-                && tape.length() + 5 * tableBytes < Math.min(tape.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
-                && (messageBytes - last.messageBytes) * SPARSE > tape.end() - last.position;
+        return !sessionStore.isTight()
+                && sessionStore.length() + 5 * tableBytes
+                        < Math.min(sessionStore.roomBytes(), LogonRules.MAX_TAPE_BYTES) / 2
+                && (messageBytes - last.messageBytes) * SPARSE > sessionStore.end() - last.position;
     }
 
     /** Call it once the last restatement is whole. */
     void onRestated() {
-        restatedBytes = tape.end() - marks.getLast().position;
+        restatedBytes = sessionStore.end() - marks.getLast().position;
     }
 
     long restatedBytes() {
@@ -112,20 +115,20 @@ final class StoredMessages {
     boolean isRestatementDue() {
         long spacingBytes = Math.max(
                 restatedBytes + Math.min(restatedBytes, MOST_BETWEEN_BYTES),
-                tape.isTight() ? 0 : Math.min(16 * restatedBytes, RARE_RESTATEMENT_BYTES));
-        return tape.end() - marks.getLast().position > historyBytes() + spacingBytes;
+                sessionStore.isTight() ? 0 : Math.min(16 * restatedBytes, RARE_RESTATEMENT_BYTES));
+        return sessionStore.end() - marks.getLast().position > historyBytes() + spacingBytes;
     }
 
     /** The number of the first message that must stay, or zero if moving those would not pay. */
     long firstToMove(long confirmedSeq, long nextSeq) {
         long left = messageBytes - marks.element().messageBytes;
         Decoder in = new Decoder();
-        for (long at = tape.start(), next; at < tape.end(); at = next) {
-            next = tape.read(at, in);
-            if (tape.kindAt(at).isMessage()) {
+        for (long at = sessionStore.start(), next; at < sessionStore.end(); at = next) {
+            next = sessionStore.read(at, in);
+            if (sessionStore.kindAt(at).isMessage()) {
                 long seq = in.varint();
                 if (seq > confirmedSeq || left - (next - at) < historyBytes()) {
-                    return left * SPARSE <= tape.length() ? seq : 0;
+                    return left * SPARSE <= sessionStore.length() ? seq : 0;
                 }
                 left -= next - at;
             }
@@ -136,9 +139,9 @@ final class StoredMessages {
     List<Copy> copy(LongPredicate bySeq) {
         List<Copy> copies = new ArrayList<>();
         Decoder in = new Decoder();
-        for (long at = tape.start(); at < tape.end(); ) {
-            TapeRecord kind = tape.kindAt(at);
-            at = tape.read(at, in);
+        for (long at = sessionStore.start(); at < sessionStore.end(); ) {
+            SessionStoreRecord kind = sessionStore.kindAt(at);
+            at = sessionStore.read(at, in);
             long seq = kind.isMessage() ? in.varint() : 0;
             if (seq != 0 && bySeq.test(seq)) {
                 copies.add(new Copy(kind, seq, new Encoder(0).raw(in)));
@@ -163,7 +166,7 @@ final class StoredMessages {
     }
 
     private void trim(Mark from) {
-        tape.trim(from.position);
+        sessionStore.trim(from.position);
         while (marks.element().position < from.position) {
             marks.remove();
         }

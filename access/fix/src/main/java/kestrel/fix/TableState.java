@@ -10,7 +10,7 @@ enum TableState {
     /** The same, and the session was logged out because the ledger did not fill it. A reset now gives its fills up. */
     LEDGER_AWAY;
 
-    /** The tape's second format had two kinds of gap. */
+    /** The session store's second format had two kinds of gap. */
     static TableState ofCode(int code, int format) {
         return values()[format == 2 ? Math.min(code, GAP.ordinal()) : code];
     }

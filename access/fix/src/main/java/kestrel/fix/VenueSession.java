@@ -44,7 +44,7 @@ final class VenueSession implements ReportListener {
     final SecurityRequests securities;
     private final StatusMessages statuses = new StatusMessages();
     private final SessionContext context;
-    private final DoorThread thread;
+    private final ApiThread thread;
     private final Logon logon;
     private final MessageStore store;
     private final Confirmations confirmations;
@@ -66,11 +66,11 @@ final class VenueSession implements ReportListener {
 
     VenueSession(
             SessionContext context,
-            DoorThread thread,
+            ApiThread thread,
             Logon logon,
             MessageStore store,
             Confirmations confirmations,
-            CopyClock clock,
+            RetryClock clock,
             FreshStart fresh) {
         this.fresh = fresh;
         this.confirmations = confirmations;
@@ -92,8 +92,8 @@ final class VenueSession implements ReportListener {
 
     void start(Runnable whenOpen) {
         onOpen = whenOpen;
-        store.earlierRejects.send(rejects, store.tape);
-        long rank = store.tape.takenMicros();
+        store.earlierRejects.send(rejects, store.sessionStore);
+        long rank = store.sessionStore.takenMicros();
         if (fresh.isNeeded(store, store.history())) {
             skipToPresent(() -> connect(rank));
             return;
@@ -151,7 +151,7 @@ final class VenueSession implements ReportListener {
 
     /**
      * As {@link #then}, for a call that funds may put off for as long as a shard is down. Whether funds itself is away shows on
-     * the tape.
+     * the session store.
      */
     <V extends @Nullable Object> void persist(Supplier<CompletableFuture<V>> call, Consumer<V> sequel) {
         CompletableFuture<V> made = call.get();
@@ -275,7 +275,7 @@ final class VenueSession implements ReportListener {
         context.then(CompletableFuture.completedFuture(failure), this::recover);
     }
 
-    /** Notes the client's number in each partition that it has reached, and returns where the tape has them all. */
+    /** Notes the client's number in each partition that it has reached, and returns where the session store has them all. */
     long noteSenders() {
         if (client().markets().listing().partitions() > knownPartitions) {
             List<Integer> numbers = client().shortSessions();
@@ -301,7 +301,7 @@ final class VenueSession implements ReportListener {
     }
 
     /**
-     * The rank is a time at which this connection had the tape. A later connection's is therefore higher, so one that was held up
+     * The rank is a time at which this connection had the session store. A later connection's is therefore higher, so one that was held up
      * cannot displace it.
      */
     private void connect(long rank) {
@@ -334,7 +334,7 @@ final class VenueSession implements ReportListener {
 
     /** The session ends instead, if a later connection has taken it. */
     private void connectAgain() {
-        context.then(store.tape.confirm(context.tapePass()), this::connect);
+        context.then(store.sessionStore.confirm(context.sessionStorePass()), this::connect);
     }
 
     private void skipToPresent(Runnable sequel) {
@@ -380,7 +380,7 @@ final class VenueSession implements ReportListener {
             if (open != null) {
                 onOpen = null;
                 store.setIdle(false);
-                store.tape.carryWith(client());
+                store.sessionStore.carryWith(client());
                 open.run();
             }
         });
@@ -393,7 +393,7 @@ final class VenueSession implements ReportListener {
         if (reversals.isWaiting()) {
             context.onFailure(failure);
         } else if (onOpen != null && failure.code().equals("session_taken")) {
-            // If the tape is still this connection's, an earlier one was ranked by a clock that is ahead.
+            // If the session store is still this connection's, an earlier one was ranked by a clock that is ahead.
             leadMicros = 2 * leadMicros + LEAD_MICROS;
             connectAgain();
         } else if (!failure.code().equals("cursor_expired")) {

@@ -14,13 +14,13 @@ import kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a new order back until it cannot reach the funds log before the tape's record of it, and what the client sent after
+ * Holds a new order back until it cannot reach the funds log before the session store's record of it, and what the client sent after
  * it, so that nothing overtakes it. Every request also waits for the record of the number that it will carry in the shard logs.
  */
 final class WriteAhead {
     private static final int MAX_SPARES = 256;
 
-    /** How long a cancel waits for a tape in another partition, which may be away while the account's is not. */
+    /** How long a cancel waits for a session store in another partition, which may be away while the account's is not. */
     private static final long CANCEL_PATIENCE_NANOS = 2_000_000_000L;
 
     /** A request, or else an action. Reused. */
@@ -37,7 +37,7 @@ final class WriteAhead {
     }
 
     private final SessionContext context;
-    private final Tape tape;
+    private final SessionStore sessionStore;
     private final LongSupplier sendersEnd;
     private final BiConsumer<Ticket, Request> sender;
     private final BiConsumer<Ticket, Request> refuser;
@@ -47,25 +47,25 @@ final class WriteAhead {
 
     WriteAhead(
             SessionContext context,
-            Tape tape,
+            SessionStore sessionStore,
             LongSupplier sendersEnd,
             BiConsumer<Ticket, Request> sender,
             BiConsumer<Ticket, Request> refuser) {
         this.refuser = refuser;
         this.context = context;
         this.sendersEnd = sendersEnd;
-        this.tape = tape;
+        this.sessionStore = sessionStore;
         this.sender = sender;
     }
 
-    /** Copies the request if it must wait. One that the tape has a record of waits to follow all that is on it now. */
+    /** Copies the request if it must wait. One that the session store has a record of waits to follow all that is on it now. */
     void send(Ticket ticket, Request request) {
         boolean isRecorded = request.action == Action.NEW || request.placesLevels();
-        if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= tape.durable()) {
+        if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= sessionStore.durable()) {
             sender.accept(ticket, request);
             return;
         }
-        Held next = hold(isRecorded ? tape.end() : 0);
+        Held next = hold(isRecorded ? sessionStore.end() : 0);
         next.ticket = ticket;
         next.request.copyFrom(request);
         next.sinceNanos = request.cancels() ? context.nanos() : 0;
@@ -100,9 +100,9 @@ final class WriteAhead {
         }
     }
 
-    /** Whether the account's partition can be there while the tape's is away. */
-    private boolean isApartFromTape(long account) {
-        return context.markets().listing().partitionOf(account) != tape.partition();
+    /** Whether the account's partition can be there while the session store's is away. */
+    private boolean isApartFromSessionStore(long account) {
+        return context.markets().listing().partitionOf(account) != sessionStore.partition();
     }
 
     /** The requests stay undecided, so the next connection asks for them again. */
@@ -111,13 +111,16 @@ final class WriteAhead {
     }
 
     private boolean isDue(Held next) {
-        boolean awaitsRoom = next.position > tape.durable() && next.request.action == Action.NEW && tape.isRoomScarce();
-        return !awaitsRoom && tape.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
+        boolean awaitsRoom = next.position > sessionStore.durable()
+                && next.request.action == Action.NEW
+                && sessionStore.isRoomScarce();
+        return !awaitsRoom
+                && sessionStore.precedes(Math.max(next.position, sendersEnd.getAsLong()), next.request.account);
     }
 
     /** They overtake only other accounts' requests. Their own accounts' orders and replaces before them are refused. */
     private void letOverdueCancelsPass() {
-        if (sendersEnd.getAsLong() > tape.durable()) {
+        if (sendersEnd.getAsLong() > sessionStore.durable()) {
             return;
         }
         Set<Long> accounts = new HashSet<>();
@@ -128,7 +131,7 @@ final class WriteAhead {
                     && (accounts.contains(request.account)
                             || (request.cancels()
                                     && context.nanos() - each.sinceNanos >= CANCEL_PATIENCE_NANOS
-                                    && isApartFromTape(request.account)))) {
+                                    && isApartFromSessionStore(request.account)))) {
                 accounts.add(request.account);
                 leaving.add(each);
             }

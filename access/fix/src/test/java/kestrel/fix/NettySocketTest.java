@@ -17,9 +17,9 @@ class NettySocketTest {
     private static final Platform STILL = (Platform)
             Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, _, _) -> 0L);
 
-    private static final DoorThread THREAD = (DoorThread) Proxy.newProxyInstance(
-            DoorThread.class.getClassLoader(),
-            new Class<?>[] {DoorThread.class},
+    private static final ApiThread THREAD = (ApiThread) Proxy.newProxyInstance(
+            ApiThread.class.getClassLoader(),
+            new Class<?>[] {ApiThread.class},
             (_, method, _) -> method.getName().equals("platform") ? STILL : null);
 
     private final MemoryBudget memory = new MemoryBudget(16 << 20, false);
@@ -42,6 +42,6 @@ class NettySocketTest {
                 new EmbeddedChannel(),
                 memory,
                 posted::add,
-                socket -> new Connection(socket, THREAD, new Wire(), new Seats(1)));
+                socket -> new Connection(socket, THREAD, new Wire(), new SessionQuotas(1)));
     }
 }

@@ -70,7 +70,7 @@ interface Backend extends Agent {
 
     boolean reachesLedger();
 
-    /** Asks a few which logs they reach, unless they have yet to answer the last question. See {@link Reach}. */
+    /** Asks a few which logs they reach, unless they have yet to answer the last question. See {@link LogReachability}. */
     void askOtherGateways(BiConsumer<String, BitSet> onAnswer);
 
     void answerOtherGateways(Supplier<BitSet> reached);

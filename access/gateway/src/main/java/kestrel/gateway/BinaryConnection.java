@@ -35,7 +35,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private record LoggedOn(Services services, Key key, Forwarder.Route route) {}
 
-    private final BinaryDoor door;
+    private final BinaryApi api;
     private final ReportWriter reports = new ReportWriter();
     private final NoticeQueue notices = new NoticeQueue();
     /** Frames of reports that wait for their key's turn. */
@@ -58,20 +58,20 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     private long heardSweep;
     private Accounts followed = Accounts.none();
 
-    BinaryConnection(BinaryDoor door) {
-        this.door = door;
+    BinaryConnection(BinaryApi api) {
+        this.api = api;
     }
 
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
-        heardSweep = door.sweeps;
+        heardSweep = api.sweeps;
         // Those that have not logged on take no place, or they could keep everyone out. The budget bounds them.
-        if (door.shares.isFull()) {
-            close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + door.limits.connections() + " connections");
+        if (api.shares.isFull()) {
+            close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + api.limits.connections() + " connections");
         } else {
-            door.connections.add(this);
-            holder = door.memory.open(() -> door.evicted.add(this));
+            api.connections.add(this);
+            holder = api.memory.open(() -> api.evicted.add(this));
             meter = holder.newMeter();
             opened.meterFrames(holder.newMeter());
         }
@@ -82,8 +82,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         if (turningAway) {
             return;
         }
-        heardSweep = door.sweeps;
-        Decoder in = door.in.wrap(bytes, offset, length);
+        heardSweep = api.sweeps;
+        Decoder in = api.in.wrap(bytes, offset, length);
         try {
             int type = in.u8();
             if (loggedOn == null) {
@@ -96,7 +96,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         } catch (MalformedException e) {
             close(Closure.MALFORMED, String.valueOf(e.getMessage()));
         } catch (RuntimeException bug) {
-            door.bugs.note(bug);
+            api.bugs.note(bug);
             close(Closure.NOT_READY, "the gateway failed to handle a frame");
         }
     }
@@ -108,7 +108,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onFunds(int partition, Decoder message) {
-        send(Frames.startFunds(partition, door.out).raw(message));
+        send(Frames.startFunds(partition, api.out).raw(message));
         sendNews();
     }
 
@@ -121,14 +121,14 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     public void onBackPressure(boolean paused) {
         if (connection != null) {
             connection.pauseReading(paused);
-            heardSweep = door.sweeps;
-            var _ = paused ? door.paused.add(this) : door.paused.remove(this);
+            heardSweep = api.sweeps;
+            var _ = paused ? api.paused.add(this) : api.paused.remove(this);
         }
     }
 
     @Override
     public ReportWriter startEntry(int shard, long positionAfter, int chainAfter, long stamp) {
-        frame = door.spareFrames.isEmpty() ? new Encoder() : door.spareFrames.pop();
+        frame = api.spareFrames.isEmpty() ? new Encoder() : api.spareFrames.pop();
         reports.start(shard, positionAfter, chainAfter, stamp, frame);
         return reports;
     }
@@ -167,7 +167,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         Encoder full = Objects.requireNonNull(frame);
         frame = null;
         if (full.size() <= MAX_SPARE_FRAME_BYTES) {
-            door.spareFrames.push(full);
+            api.spareFrames.push(full);
         }
     }
 
@@ -215,7 +215,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         if (!notices.add(entry, venueVersion)) {
             close(Closure.TOO_SLOW, "too many notices wait for older reports");
         } else if (connection != null) {
-            door.holding.add(this);
+            api.holding.add(this);
             sendNotices();
             count(unsentBytes());
         }
@@ -236,20 +236,20 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     /** The shards are read apart from the venue. The client resumes, on a gateway that can tell it of the pair first. */
     private void requireListed(int pair) {
-        if (pair >= Objects.requireNonNull(door.venue).listing().pairs().size()) {
+        if (pair >= Objects.requireNonNull(api.venue).listing().pairs().size()) {
             close(Closure.NOT_READY, "the gateway has yet to hear of a pair that is trading");
         }
     }
 
     /** Sends those that the client is ready for. */
     void sendNotices() {
-        Venue told = Objects.requireNonNull(door.venue);
+        Venue told = Objects.requireNonNull(api.venue);
         ReportCursor reached = Objects.requireNonNull(subscription).reached();
         for (GatewayMessage.Notices due; (due = notices.poll(told, reached)) != null; ) {
             send(due);
         }
         if (notices.isEmpty()) {
-            door.holding.remove(this);
+            api.holding.remove(this);
             sendSynced();
         }
     }
@@ -263,11 +263,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     void sendStatus() {
         if (loggedOn != null) {
-            toldImpairment = door.impairment;
+            toldImpairment = api.impairment;
             ReportCursor cursor = subscription == null || subscription.inDoubt || subscription.isStarting
                     ? NO_CURSOR
                     : notices.told(subscription.reached());
-            send(new GatewayMessage.Status(door.impairment, door.paceMillis(), cursor));
+            send(new GatewayMessage.Status(api.impairment, api.paceMillis(), cursor));
         }
     }
 
@@ -295,16 +295,16 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     void sweep() {
         count(unsentBytes());
-        if (loggedOn == null && door.hasPassed(door.limits.logonTimeout(), heardSweep)) {
+        if (loggedOn == null && api.hasPassed(api.limits.logonTimeout(), heardSweep)) {
             close(Closure.TIMED_OUT, "no logon came");
-        } else if (door.hasPassed(door.limits.idleTimeout(), heardSweep) && !door.paused.contains(this)) {
+        } else if (api.hasPassed(api.limits.idleTimeout(), heardSweep) && !api.paused.contains(this)) {
             close(Closure.TIMED_OUT, "no ping came");
         }
     }
 
     /** A client that hears nothing else will ping. Telling thousands at once would stall the gateway. */
     private void sendNews() {
-        if (toldImpairment != door.impairment) {
+        if (toldImpairment != api.impairment) {
             sendStatus();
         }
     }
@@ -324,11 +324,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                                     logon.version() < Frames.VERSION ? "client" : "venue"));
             return;
         }
-        Services services = door.services;
+        Services services = api.services;
         if (services == null) {
             close(
                     Closure.NOT_READY,
-                    door.standsBy
+                    api.standsBy
                             ? "this site is a standby, and serves nobody until it is promoted"
                             : "the gateway has not reached funds and the shards yet");
             return;
@@ -354,8 +354,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                 }
             });
         } else if (connection != null
-                && !(Objects.requireNonNull(holder).tryAdmit(key.id(), door.memory.connectionBytes())
-                        && door.shares.tryTake(key.id()))) {
+                && !(Objects.requireNonNull(holder).tryAdmit(key.id(), api.memory.connectionBytes())
+                        && api.shares.tryTake(key.id()))) {
             close(Closure.TOO_MANY_CONNECTIONS, "the key has its share of the gateway's connections");
         } else if (connection != null) {
             connection.limitFrames(Frames.MAX_CLIENT_BYTES);
@@ -374,7 +374,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private void welcome(Venue venue, long knownVersion) {
         Listing listing = knownVersion >= venue.version() ? null : ListingRules.asTraded(venue.listing());
-        send(new GatewayMessage.Welcome(door.impairment, venue.version(), listing));
+        send(new GatewayMessage.Welcome(api.impairment, venue.version(), listing));
     }
 
     private void onMessage(LoggedOn user, ClientMessage message) {
@@ -395,7 +395,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         if (!SliceShares.canFit(accounts)) {
             throw new MalformedException(SliceShares.RULE);
         }
-        if (!door.slices.tryTake(user.key.id(), accounts)) {
+        if (!api.slices.tryTake(user.key.id(), accounts)) {
             close(Closure.TOO_MANY_CONNECTIONS, SliceShares.RULE);
             return;
         }
@@ -410,8 +410,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void send(GatewayMessage message) {
-        message.write(door.out.clear());
-        send(door.out);
+        message.write(api.out.clear());
+        send(api.out);
     }
 
     private void send(Encoder bytes) {
@@ -424,7 +424,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     /** Closes the connection if it has no room for so much more. Returns whether it is open. */
     private boolean admit(int bytes) {
         long backlog = unsentBytes();
-        if (backlog > door.limits.backlogBytes()) {
+        if (backlog > api.limits.backlogBytes()) {
             close(Closure.TOO_SLOW, "the client has not read " + backlog + " bytes");
         } else if (!count(backlog + bytes)) {
             closeForMemory();
@@ -446,8 +446,8 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private void close(Closure closure, String detail) {
         if (connection != null) {
-            new GatewayMessage.Closing(closure, detail).write(door.out.clear());
-            connection.send(door.out.array(), 0, door.out.size());
+            new GatewayMessage.Closing(closure, detail).write(api.out.clear());
+            connection.send(api.out.array(), 0, api.out.size());
             connection.close();
             release();
         }
@@ -455,18 +455,18 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private void release() {
         if (connection != null && loggedOn != null) {
-            door.shares.release(loggedOn.key.id());
+            api.shares.release(loggedOn.key.id());
             if (!followed.isEmpty()) {
-                door.slices.release(loggedOn.key.id(), followed);
+                api.slices.release(loggedOn.key.id(), followed);
             }
         }
         connection = null;
-        door.holding.remove(this);
+        api.holding.remove(this);
         if (holder != null) {
             holder.close();
         }
-        door.connections.remove(this);
-        door.paused.remove(this);
+        api.connections.remove(this);
+        api.paused.remove(this);
         if (loggedOn != null) {
             loggedOn.route.close();
             if (subscription != null) {

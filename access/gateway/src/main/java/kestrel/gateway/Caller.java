@@ -2,7 +2,7 @@ package kestrel.gateway;
 
 import kestrel.protocol.Decoder;
 
-/** A door's logged-on connection, as the {@link Forwarder} sees it. */
+/** An API's logged-on connection, as the {@link Forwarder} sees it. */
 interface Caller {
     /** An {@code AnswerRun} or a {@code Reply}. */
     void onFunds(int partition, Decoder message);

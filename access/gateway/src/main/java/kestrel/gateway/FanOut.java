@@ -8,7 +8,7 @@ import java.util.SequencedSet;
  * first few copies of each are free. When a key runs out, its further subscriptions are set aside, and catch up in
  * turn. Their connections stay, since those carry requests and the renewals of timers.
  *
- * <p>To wake a connection costs far more than to write a copy, above all in a door. So further copies wait in their connections,
+ * <p>To wake a connection costs far more than to write a copy, above all in an API. So further copies wait in their connections,
  * which are sent all that they hold in turn.
  */
 final class FanOut {
@@ -24,7 +24,7 @@ final class FanOut {
 
     private static final long GAP_HALF_LIFE_NANOS = 5_000_000_000L;
 
-    /** A sending takes about 30 µs, in the threads of the sockets and of a door. */
+    /** A sending takes about 30 µs, in the threads of the sockets and of an API. */
     private static final long NANOS_PER_SENDING = 125_000;
 
     private static final long SENDINGS_AT_ONCE = 32;

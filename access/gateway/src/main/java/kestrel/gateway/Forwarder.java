@@ -21,7 +21,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Carries callers' messages to funds and the replies back, for every door. It checks their form; funds checks their
+ * Carries callers' messages to funds and the replies back, for every API. It checks their form; funds checks their
  * values and the key's rights, so that every numbered request gets its one answer from one place.
  */
 final class Forwarder implements Backend.Listener {

@@ -28,10 +28,10 @@ public final class Gateway implements Agent {
 
     private final Platform platform;
     private final Backend backend;
-    private final BinaryDoor door;
+    private final BinaryApi api;
     private final Lease lease;
     private volatile @Nullable Services services;
-    private BooleanSupplier isSick = () -> false;
+    private BooleanSupplier isDegraded = () -> false;
     private BooleanSupplier isStalled = () -> false;
     private long graceEndNanos;
     private boolean live;
@@ -49,7 +49,7 @@ public final class Gateway implements Agent {
                         MemoryBudget.usableBytes(
                                 platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
                         mesh.spec().tls() != null));
-        isSick = () -> condition.sickness() != null;
+        isDegraded = () -> condition.degradation() != null;
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
         leaders.onVenue(this::followVenue);
@@ -63,12 +63,12 @@ public final class Gateway implements Agent {
         this.platform = platform;
         this.backend = backend;
         lease = new Lease(platform, backend);
-        door = new BinaryDoor(platform, network, address, limits, memory);
+        api = new BinaryApi(platform, network, address, limits, memory);
     }
 
-    /** What the process's other doors share with this one. */
+    /** What the process's other APIs share with this one. */
     public MemoryBudget memory() {
-        return door.memory;
+        return api.memory;
     }
 
     /** Whether it lets clients log on. Once true it stays so, and clients hear what it cannot reach. */
@@ -125,7 +125,7 @@ public final class Gateway implements Agent {
         // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
         boolean reachesFunds =
                 services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
-        out.add(Vital.READY, live && !isSick.getAsBoolean() && reachesFunds && !isOutdone());
+        out.add(Vital.READY, live && !isDegraded.getAsBoolean() && reachesFunds && !isOutdone());
         out.add(Vital.GATEWAY_CONNECTIONS, connections());
         if (services != null) {
             out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());
@@ -135,31 +135,31 @@ public final class Gateway implements Agent {
     }
 
     public int connections() {
-        return door.connections.size();
+        return api.connections.size();
     }
 
     @Override
     public long step(long nowNanos) {
         Venue venue = backend.venue();
-        door.standsBy = standsBy();
-        if (venue != null && services == null && !door.standsBy) {
-            services = new Services(backend, venue, lease, door.memory, platform::crowdedShare);
+        api.standsBy = standsBy();
+        if (venue != null && services == null && !api.standsBy) {
+            services = new Services(backend, venue, lease, api.memory, platform::crowdedShare);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }
         long due = IDLE;
         if (services != null) {
             followVenue();
-            services.sick = isSick.getAsBoolean();
+            services.degraded = isDegraded.getAsBoolean();
             due = services.step(nowNanos);
         }
         due = Math.min(due, backend.step(nowNanos));
         if (services != null && !live && (services.impairment() == 0 || nowNanos >= graceEndNanos)) {
             live = true;
-            door.open(services);
+            api.open(services);
             venueListener.accept(services.venue());
             platform.note("the gateway is open to clients");
         }
-        return Math.min(due, door.step(nowNanos));
+        return Math.min(due, api.step(nowNanos));
     }
 
     private void followVenue() {
@@ -170,7 +170,7 @@ public final class Gateway implements Agent {
             services.configure(venue);
             if (live) {
                 venueListener.accept(venue);
-                door.followVenue();
+                api.followVenue();
             }
         }
     }

@@ -49,7 +49,7 @@ final class MeshBackend implements Backend {
     private final Upstreams upstreams;
     private final int turn;
     private long[] tenures = {};
-    private final Map<Link, Pulse> pulses = new HashMap<>();
+    private final Map<Link, LinkHeartbeat> pulses = new HashMap<>();
     private final Set<Link> askedToVouch = new HashSet<>();
     private final Set<Link> askedOfReach = new HashSet<>();
     private Supplier<BitSet> reached = BitSet::new;
@@ -261,8 +261,8 @@ final class MeshBackend implements Backend {
         return venue == null ? 1 : venue.listing().partitions();
     }
 
-    private Pulse pulse(Link link) {
-        return pulses.computeIfAbsent(link, Pulse::new);
+    private LinkHeartbeat pulse(Link link) {
+        return pulses.computeIfAbsent(link, LinkHeartbeat::new);
     }
 
     private List<String> twins(int shard) {
@@ -316,7 +316,7 @@ final class MeshBackend implements Backend {
             boolean answers = false;
             for (String twin : twins(shard)) {
                 Link link = mesh.link(twin);
-                Pulse pulse = pulse(link);
+                LinkHeartbeat pulse = pulse(link);
                 if (link.silentNanos(nowNanos) == 0) {
                     pulse.prove();
                 }

@@ -5,7 +5,7 @@ import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.ReportWriter;
 
-/** Where a door takes one subscription's reports. It may close the subscription from any of these calls. */
+/** Where an API takes one subscription's reports. It may close the subscription from any of these calls. */
 interface ReportSink {
     /** What the result is given up to {@link #endEntry} is all that this entry of the shard's log has for the subscription. */
     ReportWriter startEntry(int shard, long positionAfter, int chainAfter, long stamp);

@@ -15,7 +15,7 @@ import kestrel.protocol.MalformedException;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.client.ReportCursor;
 
-/** Follows every shard's log, and gives each subscription its accounts' events once and in order, for every door. */
+/** Follows every shard's log, and gives each subscription its accounts' events once and in order, for every API. */
 final class Reports implements Agent {
     private static final long TIDY_NANOS = 100_000_000;
     private static final long TURN_NANOS = 1_000_000;
@@ -49,11 +49,11 @@ final class Reports implements Agent {
     private final int shardCount;
     private final Map<String, FanOut> fanOuts = new HashMap<>();
     private final EntryRouter router;
-    private final Interest interest;
-    private final CrowdClock crowdClock;
+    private final SubscribedPartitions interest;
+    private final FanOutClock crowdClock;
     private final Gaps gaps;
-    private final Starts starts;
-    final Horizon horizon;
+    private final SubscriptionStarts starts;
+    final CursorHorizon horizon;
     private boolean untidy;
     private long tidyNanos;
     private int nextBacklog;
@@ -65,13 +65,13 @@ final class Reports implements Agent {
             Stopwatch stopwatch,
             Probe probe,
             long catchUpBytes,
-            CrowdClock crowdClock) {
+            FanOutClock crowdClock) {
         this.crowdClock = crowdClock;
-        interest = new Interest(backend);
+        interest = new SubscribedPartitions(backend);
         router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
-        horizon = new Horizon(place -> shards[place].liveStream(), probe.partitionToAsk);
+        horizon = new CursorHorizon(place -> shards[place].liveStream(), probe.partitionToAsk);
         gaps = new Gaps(backend, (subscription, shard) -> shards[shard].add(subscription));
         Arrays.setAll(
                 shards,
@@ -82,7 +82,7 @@ final class Reports implements Agent {
                         all,
                         gaps,
                         catchUpBytes / shards.length));
-        starts = new Starts(shards, probe, this::follow);
+        starts = new SubscriptionStarts(shards, probe, this::follow);
     }
 
     void onListing(Listing listing) {

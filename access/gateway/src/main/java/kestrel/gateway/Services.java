@@ -12,7 +12,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
-/** What every door shares, once the venue is known: keys, the way to funds, reports, and the gateway's health. */
+/** What every API shares, once the venue is known: keys, the way to funds, reports, and the gateway's health. */
 final class Services implements Agent {
 
     private static final long DRAIN_CHECK_NANOS = 1_000_000;
@@ -20,12 +20,12 @@ final class Services implements Agent {
     final Forwarder forwarder;
     final Reports reports;
     final Freshness freshness;
-    final Reach reach;
+    final LogReachability reach;
     final Lease lease;
     final Stopwatch stopwatch = new Stopwatch();
 
     /** Whether funds finds this gateway much slower than the others. */
-    boolean sick;
+    boolean degraded;
 
     private final Backend backend;
     private final Map<String, Key> keys = new HashMap<>();
@@ -42,11 +42,11 @@ final class Services implements Agent {
                 stopwatch,
                 new Probe(backend, forwarder, () -> reachedPartition(0)),
                 memory.catchUpBytes(),
-                new CrowdClock(starvedShare));
+                new FanOutClock(starvedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
-        reach = new Reach(backend, ledger() + 1, this::reachedLogs);
-        backend.answerOtherGateways(
-                () -> lease.isHeld() && !sick && forwarder.unreachablePartitions() == 0 ? reachedLogs() : new BitSet());
+        reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);
+        backend.answerOtherGateways(() ->
+                lease.isHeld() && !degraded && forwarder.unreachablePartitions() == 0 ? reachedLogs() : new BitSet());
         backend.start(forwarder);
         configure(venue);
     }
@@ -81,7 +81,7 @@ final class Services implements Agent {
         return partitions * GatewayMessage.Status.PARTITION_IMPAIRMENT
                 + reports.unreachableShards()
                 + others
-                + (sick ? 1 : 0);
+                + (degraded ? 1 : 0);
     }
 
     private int ledger() {

@@ -23,7 +23,7 @@ final class Subscription {
     /** Its cursor may be ahead of the logs, so the client is not yet told that it holds. */
     boolean inDoubt;
 
-    /** It has yet to get its first place in the logs. See {@link Starts}. */
+    /** It has yet to get its first place in the logs. See {@link SubscriptionStarts}. */
     boolean isStarting;
 
     boolean closed;

@@ -9,7 +9,7 @@ import kestrel.client.ClientOptions;
 import kestrel.protocol.client.Accounts;
 import org.junit.jupiter.api.Test;
 
-/** A door's named session, while its gateway cannot reach partition 1, which has the odd accounts. */
+/** An API's named session, while its gateway cannot reach partition 1, which has the odd accounts. */
 class AbsentPartitionTest {
     private final Rig rig = new Rig();
 

@@ -123,7 +123,7 @@ class ContainmentTest {
     }
 
     @Test
-    void aListenerThatThrowsStopsOnlyItsOwnClientOfADoorsGroup() {
+    void aListenerThatThrowsStopsOnlyItsOwnClientOfAApisGroup() {
         Rig rig = new Rig();
         List<RuntimeException> bugs = new ArrayList<>();
         List<String> heard = new ArrayList<>();

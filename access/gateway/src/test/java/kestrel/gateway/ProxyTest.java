@@ -14,7 +14,7 @@ import kestrel.protocol.RequestOptions;
 import kestrel.protocol.client.Accounts;
 import org.junit.jupiter.api.Test;
 
-/** A door's client, which acts for a firm that may be gone. */
+/** An API's client, which acts for a firm that may be gone. */
 class ProxyTest {
     private static final long SESSION = 7;
     private static final String FIRED = "refused timer_fired";
@@ -45,25 +45,25 @@ class ProxyTest {
 
     @Test
     void soDoesTheOrderOfAFirmThatHasHeard() {
-        Door door = new Door();
+        Api api = new Api();
         fire();
-        door.answer();
-        attachAgainSlowly(() -> door.user.send(buy(1, 1, 0)));
-        door.user.finish();
+        api.answer();
+        attachAgainSlowly(() -> api.user.send(buy(1, 1, 0)));
+        api.user.finish();
 
-        assertThat(door.user.story()).containsExactly("1 accepted");
+        assertThat(api.user.story()).containsExactly("1 accepted");
     }
 
     @Test
     void aFurtherFiringDuringThatAttachStillStopsTheOrder() {
-        Door door = new Door();
+        Api api = new Api();
         fire();
-        door.answer();
+        api.answer();
         rig.venue.fence(SESSION);
-        attachAgainSlowly(() -> door.user.send(buy(1, 1, 0)));
-        door.user.finish();
+        attachAgainSlowly(() -> api.user.send(buy(1, 1, 0)));
+        api.user.finish();
 
-        assertThat(door.user.story()).containsExactly("1 " + FIRED);
+        assertThat(api.user.story()).containsExactly("1 " + FIRED);
     }
 
     @Test
@@ -84,82 +84,82 @@ class ProxyTest {
 
     @Test
     void ordersMeetTheFenceUntilTheFirmHasHeardOfTheFiringAndOfTheirRefusals() {
-        Door door = new Door();
+        Api api = new Api();
         fire();
-        long aboutFiring = door.questions.getLast();
+        long aboutFiring = api.questions.getLast();
 
-        assertThat(door.send(1, false)).isEqualTo(FIRED);
-        door.proxy.onAnswer(aboutFiring);
-        assertThat(door.send(2, false)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.send(3, false)).isEqualTo("accepted");
+        assertThat(api.send(1, false)).isEqualTo(FIRED);
+        api.proxy.onAnswer(aboutFiring);
+        assertThat(api.send(2, false)).isEqualTo(FIRED);
+        api.answer();
+        assertThat(api.send(3, false)).isEqualTo("accepted");
     }
 
     @Test
     void anAnswerToAQuestionThatWasNotAskedShowsNothing() {
-        Door door = new Door();
-        door.proxy.onAnswer(100);
+        Api api = new Api();
+        api.proxy.onAnswer(100);
         fire();
 
-        assertThat(door.send(1, false)).isEqualTo(FIRED);
+        assertThat(api.send(1, false)).isEqualTo(FIRED);
     }
 
     @Test
     void aLaterConnectionsResendsMeetTheFenceAndARetryLiftsIt() {
-        new Door().user.client.close();
+        new Api().user.client.close();
         rig.venue.fence(SESSION);
-        Door door = new Door();
+        Api api = new Api();
 
-        assertThat(door.send(1, true)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.send(2, true)).isEqualTo(FIRED);
-        door.answer();
-        assertThat(door.send(1, true)).isEqualTo("accepted");
+        assertThat(api.send(1, true)).isEqualTo(FIRED);
+        api.answer();
+        assertThat(api.send(2, true)).isEqualTo(FIRED);
+        api.answer();
+        assertThat(api.send(1, true)).isEqualTo("accepted");
     }
 
     @Test
     void aRetryLiftsNoFence() {
-        new Door().user.client.close();
+        new Api().user.client.close();
         rig.venue.fence(SESSION);
-        Door door = new Door();
+        Api api = new Api();
 
-        door.retry(1);
+        api.retry(1);
 
-        assertThat(door.send(2, true)).isEqualTo(FIRED);
+        assertThat(api.send(2, true)).isEqualTo(FIRED);
     }
 
     @Test
     void aLaterConnectionWithNothingToResendTradesAtOnce() {
-        new Door().user.client.close();
+        new Api().user.client.close();
         rig.venue.fence(SESSION);
 
-        assertThat(new Door().send(1, false)).isEqualTo("accepted");
+        assertThat(new Api().send(1, false)).isEqualTo("accepted");
     }
 
     @Test
     void timersAreRenewedOnlyWhileTheFirmIsHeard() {
-        Door door = new Door();
-        door.proxy.onHeard(Duration.ofSeconds(1).toNanos());
-        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofMillis(400)));
+        Api api = new Api();
+        api.proxy.onHeard(Duration.ofSeconds(1).toNanos());
+        api.user.get(api.user.client.cancelOnDisconnect(1, 0, Duration.ofMillis(400)));
         rig.run(1100);
         int whileHeard = rig.venue.timerCalls.size();
         rig.run(5000);
 
         assertThat(whileHeard).isGreaterThan(8);
         assertThat(rig.venue.timerCalls).hasSize(whileHeard);
-        door.user.host.post(() -> door.proxy.onHeard(Duration.ofSeconds(1).toNanos()));
+        api.user.host.post(() -> api.proxy.onHeard(Duration.ofSeconds(1).toNanos()));
         rig.run(50);
         assertThat(rig.venue.timerCalls).hasSize(whileHeard + 1);
     }
 
     @Test
     void theShortestTimeoutIsThatOfTheTimersStillRenewed() {
-        Door door = new Door();
-        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(1)));
-        door.user.get(door.user.client.cancelOnDisconnect(2, 0, Duration.ofSeconds(5)));
-        door.user.get(door.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(60)));
+        Api api = new Api();
+        api.user.get(api.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(1)));
+        api.user.get(api.user.client.cancelOnDisconnect(2, 0, Duration.ofSeconds(5)));
+        api.user.get(api.user.client.cancelOnDisconnect(1, 0, Duration.ofSeconds(60)));
 
-        assertThat(door.proxy.shortestTimeoutNanos())
+        assertThat(api.proxy.shortestTimeoutNanos())
                 .isEqualTo(Duration.ofSeconds(5).toNanos());
     }
 
@@ -230,12 +230,12 @@ class ProxyTest {
         rig.run(50);
     }
 
-    private final class Door {
+    private final class Api {
         final List<Long> questions = new ArrayList<>();
         final Rig.User user = rig.new User(Rig.optionsFor(0).takeOver(SESSION).accounts(Accounts.none()));
         final Proxy proxy = user.client.actFor(questions::add);
 
-        Door() {
+        Api() {
             rig.await(user.client::isReady);
         }
 

@@ -26,7 +26,7 @@ final class Api {
     }
 
     private static void serve(Operation operation, Exchange exchange) {
-        Shift shift = exchange.connection.shift;
+        ThreadContext shift = exchange.connection.shift;
         Fields fields = read(operation, exchange);
         fields.check(operation.required, operation.optional);
         if (operation.isRequest()) {
@@ -61,7 +61,7 @@ final class Api {
     }
 
     private static void send(Operation operation, Fields fields, Exchange exchange) {
-        Shift shift = exchange.connection.shift;
+        ThreadContext shift = exchange.connection.shift;
         try {
             Request request = new Request();
             HttpError badTerms = Requests.read(operation, fields, shift.markets(), request);
@@ -75,7 +75,7 @@ final class Api {
     }
 
     private static void answer(Report answer, RequestNote note, Exchange exchange) {
-        Shift shift = exchange.connection.shift;
+        ThreadContext shift = exchange.connection.shift;
         Json out = shift.json().object();
         note.write(answer, shift.markets(), out);
         HttpError error = note.errorOf(answer);

@@ -8,11 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import kestrel.apis.Login;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
 import kestrel.client.Markets;
 import kestrel.client.Step;
-import kestrel.doors.Login;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.ClosedOrder;
@@ -50,7 +50,7 @@ final class Calls {
     static CompletableFuture<Body> make(
             Operation operation,
             Fields fields,
-            Shift shift,
+            ThreadContext shift,
             Login login,
             Supplier<Client> client,
             AnswerShare share,
@@ -263,8 +263,8 @@ final class Calls {
     }
 
     /** A gateway that was paused or is cut off may lack a change that its client has heard of. */
-    private static CompletableFuture<Body> listing(Shift shift, Supplier<Client> client) {
-        return shift.loop.doors().catchUp(shift.loop).thenCompose(current -> {
+    private static CompletableFuture<Body> listing(ThreadContext shift, Supplier<Client> client) {
+        return shift.loop.apis().catchUp(shift.loop).thenCompose(current -> {
             if (!current) {
                 throw HttpError.outOfTouch();
             }

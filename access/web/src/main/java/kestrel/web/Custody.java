@@ -25,7 +25,8 @@ final class Custody {
 
     private Custody() {}
 
-    static CompletableFuture<Calls.Body> move(boolean withdrawing, Fields fields, Shift shift, Key key, Client client) {
+    static CompletableFuture<Calls.Body> move(
+            boolean withdrawing, Fields fields, ThreadContext shift, Key key, Client client) {
         String reference = fields.text(Field.REFERENCE);
         if (!REFERENCE.matcher(reference).matches()) {
             throw HttpError.malformed("reference has up to " + Call.Transfers.MAX_TEXT_CHARS
@@ -67,8 +68,8 @@ final class Custody {
     }
 
     /** Another gateway may know the asset, and may have applied this very transfer. */
-    private static CompletableFuture<Calls.Body> failUnlisted(Markets markets, Shift shift) {
-        return shift.loop.doors().hasWholeListing(markets, shift.loop).thenApply(sure -> {
+    private static CompletableFuture<Calls.Body> failUnlisted(Markets markets, ThreadContext shift) {
+        return shift.loop.apis().hasWholeListing(markets, shift.loop).thenApply(sure -> {
             throw sure
                     ? new HttpError(400, Words.of(Reason.UNKNOWN_ASSET), "there is no such asset; /v1/listing has them")
                     : HttpError.of(

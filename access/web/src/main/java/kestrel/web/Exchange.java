@@ -20,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import kestrel.apis.ApiLoop;
+import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.Markets;
-import kestrel.doors.DoorLoop;
-import kestrel.doors.Login;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
@@ -62,7 +62,7 @@ public final class Exchange {
         heldBytes = EMPTY_BYTES + sizeOf(request) + 3L * body.length;
     }
 
-    public DoorLoop loop() {
+    public ApiLoop loop() {
         return connection.shift.loop;
     }
 
@@ -210,7 +210,7 @@ public final class Exchange {
 
     /** Checks the key, as for a route that is not open. If it is turned down, the answer follows once it is known whether the gateway was just behind. */
     public boolean admit() {
-        if (!loop().doors().holdsLease()) {
+        if (!loop().apis().holdsLease()) {
             throw HttpError.outOfTouch();
         }
         requireHistory();
@@ -224,7 +224,7 @@ public final class Exchange {
             }
             ask(
                     0,
-                    () -> loop().doors().isSurelyBad(key[0], key[1], loop()),
+                    () -> loop().apis().isSurelyBad(key[0], key[1], loop()),
                     bad -> fail(bad ? badKey : HttpError.keysInDoubt()));
             return false;
         }
@@ -243,7 +243,7 @@ public final class Exchange {
             }
             Epochs.require(
                     Long.parseLong(named),
-                    loop().doors().directory().venue().witness().epoch());
+                    loop().apis().directory().venue().witness().epoch());
         }
     }
 

@@ -27,7 +27,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     private boolean outlivesChannel;
 
     /** {@code onEvicted} runs on the connection's thread, and must close it at once. */
-    Footprint(Shift shift, Channel channel, Runnable onEvicted) {
+    Footprint(ThreadContext shift, Channel channel, Runnable onEvicted) {
         this.channel = channel;
         this.onEvicted = onEvicted;
         holder = shift.memory.open(() -> shift.loop.post(this::evict));

@@ -33,20 +33,20 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.List;
-import kestrel.doors.Directory;
-import kestrel.doors.Doors;
-import kestrel.doors.Login;
-import kestrel.doors.Stall;
+import kestrel.apis.ApiServers;
+import kestrel.apis.Directory;
+import kestrel.apis.Login;
+import kestrel.apis.Stall;
 import kestrel.platform.ConnectionShares;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. It serves one request at a time, and reads no more while another waits behind it. Those that
  * wait take a turn each, so that they leave the thread to its other connections. */
-final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift.Watched {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements ThreadContext.Watched {
     private static final long NOT_STARTED = -1;
 
-    final Shift shift;
+    final ThreadContext shift;
     final Channel channel;
     final Footprint footprint;
     private final ConnectionShares shares;
@@ -72,7 +72,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     /** The client has sent all that it will, and may still read. */
     private boolean inputEnded;
 
-    HttpConnection(Shift shift, ConnectionShares shares, Channel channel) {
+    HttpConnection(ThreadContext shift, ConnectionShares shares, Channel channel) {
         this.shares = shares;
         this.shift = shift;
         this.channel = channel;
@@ -125,7 +125,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
     }
 
     Login logIn(@Nullable String authorization) {
-        Directory directory = shift.loop.doors().directory();
+        Directory directory = shift.loop.apis().directory();
         if (authorization == null) {
             throw HttpError.badKey();
         }
@@ -177,7 +177,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         }
         count();
         if (footprint.isEvicted() && footprint.unsentBytes() > 0) {
-            Doors.shut(channel);
+            ApiServers.shut(channel);
         } else if (!waiting.isEmpty() || inputEnded) {
             shift.loop.atEndOfTurn(serveNext);
         }
@@ -189,7 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             work.run();
         } catch (RuntimeException e) {
             var _ = shift.explain(e);
-            Doors.shut(channel);
+            ApiServers.shut(channel);
         }
     }
 
@@ -225,7 +225,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        Doors.shut(channel);
+        ApiServers.shut(channel);
     }
 
     @Override
@@ -236,7 +236,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
                 serving.fail(HttpError.unknown());
             }
         } else if (footprint.hasIdled(nowNanos, changedNanos, closing, Limits.IDLE_NANOS) || isRevoked()) {
-            Doors.shut(channel);
+            ApiServers.shut(channel);
         } else if (!deaf
                 && waiting.isEmpty()
                 && readingSinceNanos != NOT_STARTED
@@ -268,11 +268,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
         if (serving == null && !closing) {
             lastExchange().fail(HttpError.noMemory());
         }
-        Doors.shut(channel);
+        ApiServers.shut(channel);
     }
 
     private boolean isRevoked() {
-        return knownLogin != null && !shift.loop.doors().directory().isCurrent(knownLogin);
+        return knownLogin != null && !shift.loop.apis().directory().isCurrent(knownLogin);
     }
 
     private void read(HttpObject part) {
@@ -375,7 +375,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Shift
             waiting.removeFirst().run();
         }
         if (inputEnded && serving == null && waiting.isEmpty()) {
-            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> Doors.shut(channel));
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ApiServers.shut(channel));
         } else if (channel.pipeline().context(this) != null) {
             setReading(deaf || waiting.isEmpty());
             count();

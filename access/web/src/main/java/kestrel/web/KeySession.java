@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientException;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.client.ReportListener;
-import kestrel.doors.Login;
 import kestrel.platform.MemoryBudget;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Accounts;
@@ -26,7 +26,7 @@ final class KeySession implements ReportListener {
     /** No call is sent again once its request has been answered 504. */
     private static final Duration CALL_TIMEOUT = Duration.ofNanos(Limits.ANSWER_NANOS);
 
-    private final Shift shift;
+    private final ThreadContext shift;
     private final MemoryBudget.Holder holder;
     private final MemoryBudget.Meter meter;
     private final Client client;
@@ -41,7 +41,7 @@ final class KeySession implements ReportListener {
     private long usedNanos;
 
     /** Throws if the key has its share of the gateway's memory. */
-    KeySession(Shift shift, Login login) {
+    KeySession(ThreadContext shift, Login login) {
         this.shift = shift;
         MemoryBudget.Holder admitted =
                 shift.memory.tryOpen(login.key().id(), shift.clientBytes(), () -> shift.loop.post(this::evict));
@@ -52,7 +52,7 @@ final class KeySession implements ReportListener {
         meter = holder.newMeter();
         client = shift.loop.connect(
                 shift.loop
-                        .doors()
+                        .apis()
                         .clientOptions(login)
                         .accounts(Accounts.none())
                         .shared()

@@ -56,12 +56,12 @@ final class LedgerPages {
         this.secrets = secrets;
     }
 
-    /** An account's fills, whichever door made them. */
+    /** An account's fills, whichever API made them. */
     CompletableFuture<Calls.Body> fills(Key key, long account, Fields fields, Markets markets) {
         if (!key.allows(Key.Access.READ, account)) {
             throw HttpError.of(Reason.FORBIDDEN, "the key does not have account " + account);
         }
-        Bookmark from = bookmark(fields, Field.PAGE, markets);
+        SignedCursor from = bookmark(fields, Field.PAGE, markets);
         Search search = from.resume(Search.of(Search.Topic.ACCOUNT, account, 0));
         return search(new Places(Kind.CURRENT, account, account, markets), key, () -> ledger.currentPage(search))
                 .thenApply(page -> Calls.fills(
@@ -74,7 +74,7 @@ final class LedgerPages {
 
     /** A page of the post-trade feed. The last one waits for settlement, so that it has all that had happened before the call. */
     CompletableFuture<Calls.Body> records(Key key, Fields fields, Markets markets, PayoutWitness witness) {
-        Bookmark from = bookmark(fields, Field.CURSOR, markets);
+        SignedCursor from = bookmark(fields, Field.CURSOR, markets);
         Search search = PostTrade.search(key, from);
         return search(new Places(Kind.SETTLED), key, () -> ledger.settledPage(search))
                 .thenCompose(page -> page.next() == Page.END
@@ -88,7 +88,7 @@ final class LedgerPages {
     }
 
     /** The same, with only what is settled already. */
-    CompletableFuture<PostTrade> settledRecords(Key key, Bookmark from, PayoutWitness witness) {
+    CompletableFuture<PostTrade> settledRecords(Key key, SignedCursor from, PayoutWitness witness) {
         return search(new Places(Kind.STREAMED), key, () -> ledger.settledPage(PostTrade.search(key, from)))
                 .thenApply(page ->
                         new PostTrade(key, page, from.after(page), secrets.get().signing(), witness));
@@ -98,15 +98,16 @@ final class LedgerPages {
     CompletableFuture<Calls.Body> orderEvents(Key key, Fields fields, Markets markets) {
         // So that a cursor of the ledger is not taken for one of these.
         String secret = secrets.get().signing() + ":orders";
-        Bookmark from = Bookmark.from(fields, Field.CURSOR, markets.listing().history(), secret);
+        SignedCursor from =
+                SignedCursor.from(fields, Field.CURSOR, markets.listing().history(), secret);
         return search(
                 new Places(Kind.ORDERS, key.firstAccount(), key.lastAccount(), markets),
                 key,
                 () -> OrderFeed.read(ledger, key, from, markets.listing().shards(), secret));
     }
 
-    Bookmark bookmark(Fields fields, Field field, Markets markets) {
-        return Bookmark.from(
+    SignedCursor bookmark(Fields fields, Field field, Markets markets) {
+        return SignedCursor.from(
                 fields, field, markets.listing().history(), secrets.get().signing());
     }
 

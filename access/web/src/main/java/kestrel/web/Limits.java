@@ -1,6 +1,6 @@
 package kestrel.web;
 
-/** What the door takes from one client. The manual and the API's description state these. */
+/** What the API takes from one client. The manual and the API's description state these. */
 final class Limits {
     /** Room for a cursor of a venue with the most shards. */
     static final int REQUEST_LINE_BYTES = 32 * 1024;

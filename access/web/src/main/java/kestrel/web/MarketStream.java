@@ -65,7 +65,7 @@ final class MarketStream implements WebSocket.Stream {
         Fields fields = exchange.query();
         fields.check(Field.PAIRS.bit(), Field.WITH_ORDERS.bit());
         boolean withOrders = fields.flag(Field.WITH_ORDERS);
-        if (withOrders && !exchange.connection.shift.loop.doors().directory().hasPublicIds()) {
+        if (withOrders && !exchange.connection.shift.loop.apis().directory().hasPublicIds()) {
             throw HttpError.of(Reason.NOT_ACTIVE, "the feed by order starts once the venue's upgrade is finalized");
         }
         Markets markets = exchange.markets();
@@ -125,7 +125,7 @@ final class MarketStream implements WebSocket.Stream {
 
     private void drain() {
         drainPending = false;
-        if (!socket.shift.loop.doors().holdsLease()) {
+        if (!socket.shift.loop.apis().holdsLease()) {
             throw HttpError.outOfTouch();
         }
         for (int left = MESSAGES_PER_TURN;

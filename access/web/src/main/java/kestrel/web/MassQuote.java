@@ -34,7 +34,7 @@ final class MassQuote {
 
     /** Nothing is sent if any is malformed. */
     private void send() {
-        Shift shift = exchange.connection.shift;
+        ThreadContext shift = exchange.connection.shift;
         List<KeySession.Asked> parts = new ArrayList<>();
         for (Fields fields : quotes) {
             int index = parts.size();

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.StringNode;
 
 /**
  * The API's description. The prose and the answers' shapes are a resource; paths, fields and choices come from the
- * tables that the door checks requests with, so the two cannot differ.
+ * tables that the API checks requests with, so the two cannot differ.
  */
 final class OpenApi {
     private static final JsonNode INTEGER = StringNode.valueOf("integer");

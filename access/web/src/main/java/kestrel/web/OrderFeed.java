@@ -32,11 +32,11 @@ record OrderFeed(List<Piece> pieces, String cursor, boolean hasMore) implements 
     private record Piece(int shard, long stamp, List<OrderEvent> events) {}
 
     /** Each shard gets an equal part of the page, and those that have more then share what is left. It blocks. */
-    static Optional<Calls.Body> read(LedgerSource source, Key key, Bookmark from, int shards, String secret) {
+    static Optional<Calls.Body> read(LedgerSource source, Key key, SignedCursor from, int shards, String secret) {
         Accounts accounts = Accounts.range(key.firstAccount(), key.lastAccount());
         List<Long> positions = new ArrayList<>(from.positions());
         positions.addAll(Collections.nCopies(shards - positions.size(), 0L));
-        Bookmark next = new Bookmark(from.history(), positions, from.sinceStamp());
+        SignedCursor next = new SignedCursor(from.history(), positions, from.sinceStamp());
         Set<Integer> unfinished = IntStream.range(0, shards).boxed().collect(Collectors.toCollection(TreeSet::new));
         List<Piece> pieces = new ArrayList<>();
         OrderEvents reader = new OrderEvents();

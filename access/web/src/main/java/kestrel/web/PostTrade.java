@@ -16,14 +16,14 @@ import kestrel.protocol.payout.PayoutWitness;
 
 /** Writes a page of the post-trade feed: trades, transfers and reversals. A key sees only its own accounts' side of each. */
 final class PostTrade implements Calls.Body {
-    final Bookmark next;
+    final SignedCursor next;
 
     private final Key key;
     private final Page page;
     private final String cursor;
     private final PayoutWitness witness;
 
-    PostTrade(Key key, Page page, Bookmark next, String secret, PayoutWitness witness) {
+    PostTrade(Key key, Page page, SignedCursor next, String secret, PayoutWitness witness) {
         this.witness = witness;
         this.key = key;
         this.page = page;
@@ -31,7 +31,7 @@ final class PostTrade implements Calls.Body {
         cursor = next.text(secret);
     }
 
-    static Search search(Key key, Bookmark from) {
+    static Search search(Key key, SignedCursor from) {
         return from.resume(Search.feedOf(Accounts.range(key.firstAccount(), key.lastAccount())));
     }
 

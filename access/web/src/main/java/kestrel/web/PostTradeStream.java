@@ -16,13 +16,13 @@ final class PostTradeStream implements WebSocket.Stream {
     private static final long QUIET_NANOS = 5_000_000_000L;
 
     private final WebSocket socket;
-    private final Shift shift;
-    private Bookmark place;
+    private final ThreadContext shift;
+    private SignedCursor place;
     private boolean reading;
     private boolean toldCaughtUp;
     private long toldNanos;
 
-    private PostTradeStream(WebSocket socket, Bookmark from) {
+    private PostTradeStream(WebSocket socket, SignedCursor from) {
         this.socket = socket;
         shift = socket.shift;
         place = from;
@@ -32,7 +32,7 @@ final class PostTradeStream implements WebSocket.Stream {
     static void open(Exchange exchange) {
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
-        Bookmark from = exchange.connection.shift.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
+        SignedCursor from = exchange.connection.shift.ledger.bookmark(fields, Field.CURSOR, exchange.markets());
         WebSocket.open(exchange, 0, null, socket -> new PostTradeStream(socket, from));
     }
 
@@ -77,7 +77,7 @@ final class PostTradeStream implements WebSocket.Stream {
         reading = false;
         if (failure != null && !HttpError.of(failure).code().equals(Words.of(Reason.OVERLOADED))) {
             socket.close(failure);
-        } else if (!shift.loop.doors().holdsLease()) {
+        } else if (!shift.loop.apis().holdsLease()) {
             throw HttpError.outOfTouch();
         } else if (page == null || !page.fits(shift.markets().listing())) {
             readAfter(POLL_MILLIS);

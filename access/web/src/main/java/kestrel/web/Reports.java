@@ -70,7 +70,7 @@ final class Reports {
         return out.endArray();
     }
 
-    /** For a request that the door turned down itself, and so never sent. */
+    /** For a request that the API turned down itself, and so never sent. */
     static void writeRejected(Fields fields, HttpError error, Json out) {
         out.word("event", Event.REJECTED).number("account", fields.count(Field.ACCOUNT));
         out.number("client_order_id", fields.count(Field.CLIENT_ORDER_ID)).text("reason", error.code());

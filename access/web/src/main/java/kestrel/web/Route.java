@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param open whether it is served without a key. Otherwise a missing or wrong key gets a 401 before the handler runs
  */
 public record Route(String method, String path, boolean open, Handler handler) {
-    /** Runs on one of the door's threads, and must not block. It answers now or later, or throws {@link HttpError}. */
+    /** Runs on one of the API's threads, and must not block. It answers now or later, or throws {@link HttpError}. */
     @FunctionalInterface
     public interface Handler {
         void handle(Exchange exchange);

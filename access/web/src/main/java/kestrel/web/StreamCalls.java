@@ -42,7 +42,7 @@ final class StreamCalls {
     private record Reply(Operation operation, Fields fields, AnswerShare share, IntSupplier write) {}
 
     private final WebSocket socket;
-    private final Shift shift;
+    private final ThreadContext shift;
     private final String keyId;
     private final Client client;
     private final String session;
@@ -158,7 +158,7 @@ final class StreamCalls {
 
     /** Returns false if it must wait for room for its answer. */
     private boolean start(Operation operation, Fields fields) {
-        if (!shift.loop.doors().holdsLease() && !operation.isAnsweredByFunds()) {
+        if (!shift.loop.apis().holdsLease() && !operation.isAnsweredByFunds()) {
             throw HttpError.outOfTouch();
         }
         if (operation.readsAccount()) {

@@ -47,7 +47,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
     private static final long MISTAKES_NANOS = 1_000_000_000;
 
     private final WebSocket socket;
-    private final Shift shift;
+    private final ThreadContext shift;
     private final Client client;
     private final String session;
     private final Request request = new Request();
@@ -97,7 +97,7 @@ final class TradingStream implements WebSocket.Stream, ReportListener, StreamCal
         Fields fields = exchange.query();
         fields.check(0, PARAMETERS);
         ClientOptions options =
-                exchange.loop().doors().clientOptions(exchange.login()).refusesReadsBeyondRate();
+                exchange.loop().apis().clientOptions(exchange.login()).refusesReadsBeyondRate();
         Key key = exchange.login().key();
         Accounts all = Accounts.range(key.firstAccount(), key.lastAccount());
         Accounts followed = fields.has(Field.ACCOUNTS) ? accounts(fields.text(Field.ACCOUNTS), key) : all;

@@ -31,14 +31,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
-import kestrel.doors.Doors;
-import kestrel.doors.Login;
-import kestrel.doors.Stall;
+import kestrel.apis.ApiServers;
+import kestrel.apis.Login;
+import kestrel.apis.Stall;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket: its handshake, its pings, the bound on what waits unsent, and its end. */
-final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watched {
+final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadContext.Watched {
     /** What is served over it. */
     interface Stream {
         void onMessage(ByteBuf message);
@@ -111,7 +111,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
         }
     }
 
-    final Shift shift;
+    final ThreadContext shift;
     final Login login;
     private final Channel channel;
     private final Footprint footprint;
@@ -137,7 +137,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private boolean closed;
 
-    private WebSocket(Shift shift, Login login, Channel channel, Footprint footprint) {
+    private WebSocket(ThreadContext shift, Login login, Channel channel, Footprint footprint) {
         this.footprint = footprint;
         this.shift = shift;
         this.login = login;
@@ -288,7 +288,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             try {
                 close(e);
             } catch (RuntimeException _) {
-                Doors.shut(channel);
+                ApiServers.shut(channel);
             }
         }
     }
@@ -315,12 +315,12 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
             confirmCloseIfServed();
         }
         if (closed) {
-            boolean isRevoked = !shift.loop.doors().directory().isCurrent(login);
+            boolean isRevoked = !shift.loop.apis().directory().isCurrent(login);
             if ((isRevoked && nowNanos - heardNanos > Limits.LINGER_NANOS)
                     || footprint.hasIdled(nowNanos, heardNanos, true, Limits.SILENCE_NANOS)) {
-                Doors.shut(channel);
+                ApiServers.shut(channel);
             }
-        } else if (!shift.loop.doors().directory().isCurrent(login)) {
+        } else if (!shift.loop.apis().directory().isCurrent(login)) {
             close(new HttpError(401, "bad_key", "the key was changed or revoked"));
         } else if (withheld != null) {
             if (nowNanos - heardNanos > Limits.UPGRADE_NANOS) {
@@ -384,7 +384,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof IOException || cause.getCause() instanceof SSLException) {
-            Doors.shut(channel);
+            ApiServers.shut(channel);
         } else if (cause instanceof TooLongFrameException
                 || (cause instanceof CorruptedWebSocketFrameException corrupt
                         && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
@@ -512,7 +512,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements Shift.Watc
 
     private void evict() {
         close(channel.isWritable() ? HttpError.noMemory() : tooSlow());
-        Doors.shut(channel);
+        ApiServers.shut(channel);
     }
 
     private static HttpError tooSlow() {

@@ -1,4 +1,4 @@
-/** The HTTP and WebSocket door. */
+/** The HTTP and WebSocket API. */
 @NullMarked
 package kestrel.web;
 

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
  * Everything outside a process that its code may touch. A real machine and the simulator both implement it.
  *
  * <p>One thread runs a process. Each turn it delivers network and {@link Worker} callbacks, calls {@link Agent#step},
- * and flushes the connections. The tasks of workers and partners may use only what says so.
+ * and flushes the connections. The tasks of workers and offload threads may use only what says so.
  */
 public interface Platform {
     /** Throws on any thread but the process's, so that a stray call stops the process before it can garble anything. */
@@ -38,8 +38,8 @@ public interface Platform {
         return newWorker(name);
     }
 
-    /** {@link Partner#NONE} on a host with too few cores. */
-    Partner newPartner(String name);
+    /** {@link OffloadThread#NONE} on a host with too few cores. */
+    OffloadThread newOffloadThread(String name);
 
     /** The most that the heap may hold. It never changes, and any thread may ask. */
     long heapBytes();
@@ -60,7 +60,7 @@ public interface Platform {
         return 0;
     }
 
-    /** The same, also where it is no sign of sickness, since the whole cluster shares the host. */
+    /** The same, also where it is no sign of degradation, since the whole cluster shares the host. */
     default double crowdedShare() {
         return starvedShare();
     }

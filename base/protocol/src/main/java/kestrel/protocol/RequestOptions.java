@@ -26,7 +26,7 @@ public record RequestOptions(
     private static final int VALID_UNTIL = 1 << 4;
     private static final int EXPIRES_AT = 1 << 5;
 
-    /** What a door gives most requests. Each is read in nine processes, which are spared an allocation. */
+    /** What an API gives most requests. Each is read in nine processes, which are spared an allocation. */
     private static final RequestOptions ONLY_ONCE = NONE.withOnce();
 
     public RequestOptions(boolean once, String label, long validUntil, long expiresAt, SelfTrade selfTrade) {

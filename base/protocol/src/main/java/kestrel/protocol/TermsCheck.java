@@ -3,7 +3,7 @@ package kestrel.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one check of a request's terms and options, whatever door or file it came by. Its verdicts hold for good, since
+ * The one check of a request's terms and options, whatever API or file it came by. Its verdicts hold for good, since
  * it reads only a pair's grid. What can change, such as a pair's state, is for funds to judge and to remember.
  */
 public final class TermsCheck {

@@ -3,7 +3,7 @@ package kestrel.protocol;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Stands in {@link Request#pair} for a name that a door cannot find. The door may have missed the pair's listing, so only
+ * Stands in {@link Request#pair} for a name that an API cannot find. The API may have missed the pair's listing, so only
  * funds can say that there is no such pair, and only funds can remember having said so.
  */
 public final class UnlistedPair {
@@ -19,7 +19,7 @@ public final class UnlistedPair {
         return pair < Request.ALL_PAIRS;
     }
 
-    /** The request as a door that lacks its pair sends it: without the amounts, for which it has no grid. */
+    /** The request as an API that lacks its pair sends it: without the amounts, for which it has no grid. */
     public static Request disguise(Request request, String name) {
         request.pair = code(name);
         request.price = 0;

@@ -62,7 +62,7 @@ class ListingRulesTest {
     }
 
     @Test
-    void aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreMended() {
+    void aPairThatOverchargesIsShownAsCancelOnlyAndCannotBeOpenedUntilItsFeesAreRepaired() {
         Venue shares = new ListAsset("ACME", 0).applyTo(DOLLARS);
         Venue old = shares.withListing(shares.listing().with(pair(1, 5, 5)));
         assertThat(ListingRules.asTraded(old.listing()).pairs())

@@ -56,12 +56,12 @@ final class ChannelFile implements DiskFile {
     }
 
     private int readPiece(ByteBuffer piece, long position, int wanted) throws IOException {
-        GentleIo gentle = GentleIo.ofThisThread();
+        PacedIo gentle = PacedIo.ofThisThread();
         if (!syncs || !gentle.applies(System.nanoTime())) {
             return read(piece.clear().limit(Math.min(wanted, PIECE_BYTES)), position);
         }
-        PageCache.fetch(path, position, Math.min(wanted, GentleIo.PIECE_BYTES));
-        int count = read(piece.clear().limit(Math.min(wanted, GentleIo.PIECE_BYTES)), position);
+        PageCache.fetch(path, position, Math.min(wanted, PacedIo.PIECE_BYTES));
+        int count = read(piece.clear().limit(Math.min(wanted, PacedIo.PIECE_BYTES)), position);
         gentle.onDone(System.nanoTime());
         return count;
     }
@@ -96,11 +96,11 @@ final class ChannelFile implements DiskFile {
 
     private void writeAll(long position, byte[] bytes, int offset, int length) throws IOException {
         ByteBuffer piece = PIECE.get();
-        GentleIo gentle = GentleIo.ofThisThread();
+        PacedIo gentle = PacedIo.ofThisThread();
         for (int done = 0; done < length; ) {
             boolean gently = syncs && length > PAGE_BYTES && gentle.applies(System.nanoTime());
             piece.clear()
-                    .put(bytes, offset + done, Math.min(length - done, gently ? GentleIo.PIECE_BYTES : PIECE_BYTES))
+                    .put(bytes, offset + done, Math.min(length - done, gently ? PacedIo.PIECE_BYTES : PIECE_BYTES))
                     .flip();
             int count = channel.write(piece, position + done);
             if (gently) {

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * On a large host, gives each busy {@link Tenant} a core of its own and keeps the process's other threads off all such cores.
+ * On a large host, gives each busy {@link PinnableThread} a core of its own and keeps the process's other threads off all such cores.
  * Linux tends to wake a thread on its waker's core, where the two then take turns for milliseconds beside idle cores.
  * Busy log writers share the {@link DiskCores} instead, since each wake from one core to another makes a sync longer.
- * A tenant gives its core back when it falls quiet, or when the host needs it (see {@link Tenancy}).
+ * A tenant gives its core back when it falls quiet, or when the host needs it (see {@link CorePolicy}).
  */
 final class CoreKeeper {
     /** A tenant that waits this much for its own core shares it with some other program. */
@@ -27,7 +27,7 @@ final class CoreKeeper {
     private final int[] claimable;
     private final boolean contained;
     private final CoreLocks locks;
-    private final List<Tenant> tenants = new ArrayList<>();
+    private final List<PinnableThread> tenants = new ArrayList<>();
     private final IdleCores idleCores = new IdleCores();
     private final DiskCores diskCores = new DiskCores();
     private BitSet ofDisks = new BitSet();
@@ -42,7 +42,7 @@ final class CoreKeeper {
         this.locks = locks;
     }
 
-    void watch(Tenant tenant) {
+    void watch(PinnableThread tenant) {
         tenants.add(tenant);
     }
 
@@ -53,9 +53,9 @@ final class CoreKeeper {
         ofDisks = diskCores.find();
         ofDisks.and(allowed);
         free.andNot(ofDisks);
-        var tenancy = new Tenancy(
+        var tenancy = new CorePolicy(
                 idleCores.nanos(free) / passedNanos, 1 - (double) free.cardinality() / allowed.cardinality());
-        for (Tenant tenant : List.copyOf(tenants)) {
+        for (PinnableThread tenant : List.copyOf(tenants)) {
             if (tenant.measure(passedNanos)) {
                 review(tenant, free, tenancy, nowNanos);
             } else {
@@ -64,12 +64,13 @@ final class CoreKeeper {
             }
         }
         confineThreads(free.isEmpty() ? allowed : free);
-        tenants.forEach(Tenant::onConfined);
+        tenants.forEach(PinnableThread::onConfined);
     }
 
-    void review(Tenant tenant, BitSet free, Tenancy tenancy, long nowNanos) throws IOException {
+    void review(PinnableThread tenant, BitSet free, CorePolicy tenancy, long nowNanos) throws IOException {
         double leastShare = tenant.joinsDisk ? tenant.kind.quietShare : tenant.kind.busyShare;
-        tenant.joinsDisk = tenant.kind == Tenant.Kind.WORKER && !ofDisks.isEmpty() && tenant.busyShare > leastShare;
+        tenant.joinsDisk =
+                tenant.kind == PinnableThread.Kind.WORKER && !ofDisks.isEmpty() && tenant.busyShare > leastShare;
         if (tenant.joinsDisk) {
             tenant.release();
         } else if (tenant.core == null) {
@@ -90,7 +91,7 @@ final class CoreKeeper {
     }
 
     /** A container with one process has the rest of its cluster in others, which would all claim the same core. */
-    private void claim(Tenant tenant, BitSet free) throws IOException {
+    private void claim(PinnableThread tenant, BitSet free) throws IOException {
         if (contained && !locks.hasCompany()) {
             return;
         }
@@ -105,7 +106,7 @@ final class CoreKeeper {
     private void confineThreads(BitSet free) {
         Map<Integer, BitSet> wanted = new HashMap<>();
         Linux.threadIds().forEach(id -> wanted.put(id, free));
-        for (Tenant tenant : tenants) {
+        for (PinnableThread tenant : tenants) {
             if (tenant.core != null) {
                 BitSet own = new BitSet();
                 own.set((int) tenant.core.position());

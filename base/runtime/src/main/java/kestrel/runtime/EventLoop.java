@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import kestrel.platform.Agent;
 import kestrel.platform.Network;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.Platform;
 import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private final SocketNetwork network;
     private final List<ThreadWorker> workers = new ArrayList<>();
     private final List<Worker> urgentWorkers = new ArrayList<>();
-    private final List<PartnerThread> partners = new ArrayList<>();
+    private final List<RealOffloadThread> offloadThreads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final RandomGenerator random = new SecureRandom();
     private final AtomicLong lingeredNanos = new AtomicLong();
@@ -87,7 +87,7 @@ public final class EventLoop implements Platform, AutoCloseable {
     private @Nullable Starvation starvation;
     private @Nullable ProcessorWatch processor;
     private boolean mayStarve;
-    private int leastCoresForPartner = LEAST_CORES_FOR_PARTNER;
+    private int leastCoresForOffloadThread = LEAST_CORES_FOR_PARTNER;
     private volatile boolean ownsCore;
     private volatile boolean stopping;
     private volatile boolean closed;
@@ -210,12 +210,12 @@ public final class EventLoop implements Platform, AutoCloseable {
     }
 
     @Override
-    public Partner newPartner(String name) {
-        if (Runtime.getRuntime().availableProcessors() < leastCoresForPartner) {
-            return Partner.NONE;
+    public OffloadThread newOffloadThread(String name) {
+        if (Runtime.getRuntime().availableProcessors() < leastCoresForOffloadThread) {
+            return OffloadThread.NONE;
         }
-        partners.add(new PartnerThread(this, name));
-        return partners.getLast();
+        offloadThreads.add(new RealOffloadThread(this, name));
+        return offloadThreads.getLast();
     }
 
     @Override
@@ -228,9 +228,9 @@ public final class EventLoop implements Platform, AutoCloseable {
         Collector.collectAll();
     }
 
-    /** Says that no other busy process of the cluster runs on this host. Call it before any partner is made. */
+    /** Says that no other busy process of the cluster runs on this host. Call it before any offload thread is made. */
     public void useWholeHost() {
-        leastCoresForPartner = LEAST_OWN_CORES_FOR_PARTNER;
+        leastCoresForOffloadThread = LEAST_OWN_CORES_FOR_PARTNER;
     }
 
     /** Starts to measure {@link #starvedShare}. Call it on the loop's thread. */
@@ -298,7 +298,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         closed = true;
         network.close();
         processEnds.close();
-        partners.forEach(PartnerThread::close);
+        offloadThreads.forEach(RealOffloadThread::close);
         workers.forEach(ThreadWorker::close);
         var _ = netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!netty.isTerminated()) {
@@ -327,8 +327,8 @@ public final class EventLoop implements Platform, AutoCloseable {
         };
     }
 
-    List<PartnerThread> partners() {
-        return partners;
+    List<RealOffloadThread> offloadThreads() {
+        return offloadThreads;
     }
 
     /** For a thread that is about to wait for another, which may have failed. */

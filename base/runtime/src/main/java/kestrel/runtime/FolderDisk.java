@@ -32,7 +32,7 @@ public final class FolderDisk implements Disk {
 
     private final Path root;
     private final Path mountPoint;
-    private final Shredder shredder = new Shredder();
+    private final PacedDeleter shredder = new PacedDeleter();
     private final Set<OpenOption> openOptions;
     private final boolean syncs;
     private final boolean zeroesUnreadable;
@@ -63,7 +63,7 @@ public final class FolderDisk implements Disk {
     }
 
     /**
-     * For files that have checksums, and copies to be mended from. A page that cannot be read twice in a row reads as zeros,
+     * For files that have checksums, and copies to be repaired from. A page that cannot be read twice in a row reads as zeros,
      * and so as damage. Writing over it is what cures a bad sector.
      */
     public static FolderDisk ofCopies(Path root) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.Worker;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ public final class HostTuner {
     private static final long STEP_NANOS = 400_000_000;
     private static final long SLICE_NANOS = 300_000;
 
-    private final Queue<Tenant> newcomers = new ConcurrentLinkedQueue<>();
+    private final Queue<PinnableThread> newcomers = new ConcurrentLinkedQueue<>();
     private final @Nullable Runnable tables;
     private final boolean keepsCores;
 
@@ -36,28 +36,29 @@ public final class HostTuner {
     }
 
     /**
-     * Called on its thread, lets a loop, its partners and its urgent workers each have a core of their own while they are busy.
+     * Called on its thread, lets a loop, its offload threads and its urgent workers each have a core of their own while they are busy.
      *
      * @param yields whether it is one of many alike, which must share the cores evenly when all are busy
      */
     public void favour(EventLoop loop, boolean yields) {
-        admitThisThread(yields ? Tenant.Kind.YIELDING_LOOP : Tenant.Kind.LOOP, loop.poller());
-        for (PartnerThread partner : loop.partners()) {
-            partner.run(Partner.Task.BACKGROUND, () -> admitThisThread(Tenant.Kind.PARTNER, partner));
+        admitThisThread(yields ? PinnableThread.Kind.YIELDING_LOOP : PinnableThread.Kind.LOOP, loop.poller());
+        for (RealOffloadThread offloadThread : loop.offloadThreads()) {
+            offloadThread.run(
+                    OffloadThread.Task.BACKGROUND, () -> admitThisThread(PinnableThread.Kind.PARTNER, offloadThread));
         }
         for (Worker worker : loop.urgentWorkers()) {
-            worker.submit(() -> admitThisThread(Tenant.Kind.WORKER, null), () -> {});
+            worker.submit(() -> admitThisThread(PinnableThread.Kind.WORKER, null), () -> {});
         }
     }
 
     /** As {@link #favour} for one of dozens of loops on a host. */
     public void favourInCrowd(EventLoop loop) {
-        admitThisThread(Tenant.Kind.CROWDED_LOOP, loop.poller());
+        admitThisThread(PinnableThread.Kind.CROWDED_LOOP, loop.poller());
     }
 
-    private void admitThisThread(Tenant.Kind kind, @Nullable Poller poller) {
+    private void admitThisThread(PinnableThread.Kind kind, @Nullable Poller poller) {
         try {
-            newcomers.add(new Tenant(kind, Linux.threadId(), poller));
+            newcomers.add(new PinnableThread(kind, Linux.threadId(), poller));
         } catch (IOException _) {
             // Not Linux.
         }
@@ -68,10 +69,10 @@ public final class HostTuner {
         try {
             Linux linux = new Linux();
             HeapWarmer heap = tables != null ? new HeapWarmer(linux) : null;
-            Chores chores = new Chores();
+            BackgroundThreads chores = new BackgroundThreads();
             CoreKeeper cores = keepsCores ? coreKeeper(linux) : null;
             while (true) {
-                for (Tenant tenant = newcomers.poll(); tenant != null; tenant = newcomers.poll()) {
+                for (PinnableThread tenant = newcomers.poll(); tenant != null; tenant = newcomers.poll()) {
                     linux.shortenSlice(tenant.threadId, SLICE_NANOS);
                     if (cores != null) {
                         cores.watch(tenant);

@@ -24,21 +24,21 @@ final class SocketThread {
     private final EventLoop home;
     private final LoopThread thread;
     private final EventLoop away;
-    private final Courier outward;
-    private final Courier homeward;
+    private final LoopChannel outward;
+    private final LoopChannel homeward;
     /** Sockets that have been sent to in this turn, or that have not yet taken it all. */
     private final List<Far> watched = new ArrayList<>();
 
     SocketThread(EventLoop home, String name, EventLoop.Options options) {
         this.home = home;
-        homeward = new Courier(home);
+        homeward = new LoopChannel(home);
         CompletableFuture<EventLoop> started = new CompletableFuture<>();
         thread = LoopThread.start(name, options.withSpin(false), loop -> {
             started.complete(loop);
             return this::step;
         });
         away = started.join();
-        outward = new Courier(away);
+        outward = new LoopChannel(away);
         var _ = thread.ended().exceptionally(failure -> {
             home.fail(Objects.requireNonNullElse(failure.getCause(), failure));
             return null;
@@ -73,7 +73,7 @@ final class SocketThread {
     }
 
     /** A connection as the home loop sees it. As an addressee it takes what the peer has sent. */
-    private final class Near implements Connection, Courier.Addressee {
+    private final class Near implements Connection, LoopChannel.Addressee {
         final Far far = new Far(this);
         final Connection.Listener listener;
         boolean closed;
@@ -143,7 +143,7 @@ final class SocketThread {
     }
 
     /** The socket's listener on this thread. As an addressee it takes what the home loop has sent. */
-    private final class Far implements Connection.Listener, Courier.Addressee {
+    private final class Far implements Connection.Listener, LoopChannel.Addressee {
         private final Near near;
         private @Nullable Connection socket;
         private boolean isWatched;

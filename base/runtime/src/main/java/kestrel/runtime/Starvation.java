@@ -27,7 +27,7 @@ final class Starvation {
     static Starvation ofThisThread() {
         Starvation starvation = new Starvation();
         try {
-            Tenant thread = new Tenant(Tenant.Kind.LOOP, Linux.threadId(), null);
+            PinnableThread thread = new PinnableThread(PinnableThread.Kind.LOOP, Linux.threadId(), null);
             Thread.ofPlatform().name("starvation").daemon().start(() -> starvation.watch(thread));
         } catch (IOException _) {
             // Other systems do not say.
@@ -40,7 +40,7 @@ final class Starvation {
         return share;
     }
 
-    private void watch(Tenant thread) {
+    private void watch(PinnableThread thread) {
         long fromNanos = System.nanoTime();
         long usedNanos = processNanos();
         for (boolean alive = thread.measure(ROUND_NANOS); alive; ) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CoreKeeperTest {
     private static final int CORES = 32;
-    private static final Tenancy ROOMY = new Tenancy(20, 0);
+    private static final CorePolicy ROOMY = new CorePolicy(20, 0);
 
     @Test
     void aQuotaLimitsTheClaimsHoweverManyCoresTheHostShows() {
@@ -23,12 +23,12 @@ class CoreKeeperTest {
     @Test
     void aProcessAloneInItsContainerClaimsNothing(@TempDir Path folder) throws IOException {
         CoreKeeper first = keeper(folder, true);
-        Tenant one = busy();
+        PinnableThread one = busy();
         first.review(one, allCores(), ROOMY, 0);
         assertThat(one.core).isNull();
 
         CoreKeeper second = keeper(folder, true);
-        Tenant other = busy();
+        PinnableThread other = busy();
         first.review(one, allCores(), ROOMY, 0);
         second.review(other, allCores(), ROOMY, 0);
         assertThat(coreOf(one)).isNotEqualTo(coreOf(other));
@@ -37,7 +37,7 @@ class CoreKeeperTest {
     @Test
     void aThreadThatMeetsAHiddenClaimMovesToAnotherCore(@TempDir Path folder) throws IOException {
         CoreKeeper keeper = keeper(folder, false);
-        Tenant tenant = busy();
+        PinnableThread tenant = busy();
         keeper.review(tenant, allCores(), ROOMY, 0);
         tenant.waitingShare = 0.5;
         for (int meeting = 0; meeting < 100; meeting++) {
@@ -53,12 +53,12 @@ class CoreKeeperTest {
                 new Linux(), new CoreLimits(allCores(), CORES, contained), new CoreLocks(folder.resolve("cores")));
     }
 
-    private static long coreOf(Tenant tenant) {
+    private static long coreOf(PinnableThread tenant) {
         return Objects.requireNonNull(tenant.core).position();
     }
 
-    private static Tenant busy() {
-        Tenant tenant = new Tenant(Tenant.Kind.LOOP, 0, null);
+    private static PinnableThread busy() {
+        PinnableThread tenant = new PinnableThread(PinnableThread.Kind.LOOP, 0, null);
         tenant.busyShare = 0.9;
         return tenant;
     }

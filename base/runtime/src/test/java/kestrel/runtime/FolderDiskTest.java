@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FolderDiskTest {
     /** Every read of a folder fails, as that of a bad sector does. */
     @Test
-    void whatCannotBeReadIsZerosOnlyWhereItCanBeMended(@TempDir Path unreadable) throws IOException {
+    void whatCannotBeReadIsZerosOnlyWhereItCanBeRepaired(@TempDir Path unreadable) throws IOException {
         byte[] bytes = new byte[5000];
         Arrays.fill(bytes, (byte) 1);
         try (FileChannel channel = FileChannel.open(unreadable)) {

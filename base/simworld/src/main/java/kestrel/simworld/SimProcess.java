@@ -12,8 +12,8 @@ import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.Pacer;
-import kestrel.platform.Partner;
 import kestrel.platform.Platform;
 import kestrel.platform.RarePath;
 import kestrel.platform.Tls;
@@ -99,8 +99,8 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
-    public Partner newPartner(String name) {
-        return timing.nextInt(4) == 0 ? Partner.NONE : new SimPartner(this, newWorker(name), timing);
+    public OffloadThread newOffloadThread(String name) {
+        return timing.nextInt(4) == 0 ? OffloadThread.NONE : new SimOffloadThread(this, newWorker(name), timing);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.List;
 import kestrel.platform.Address;
 import kestrel.platform.Agent;
 import kestrel.platform.Connection;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.Platform;
 import org.junit.jupiter.api.Test;
 
@@ -92,9 +92,9 @@ class WorldTest {
             host.onCrash(causes::add);
             host.tryStart(platform -> {
                 Runnable dial = () -> platform.network().connect(ADDRESS, new Recorder(new ArrayList<>()));
-                Partner partner = platform.newPartner("machine");
-                if (partner.hasThread()) {
-                    partner.run(Partner.Task.SMALL, dial);
+                OffloadThread offloadThread = platform.newOffloadThread("machine");
+                if (offloadThread.hasThread()) {
+                    offloadThread.run(OffloadThread.Task.SMALL, dial);
                 } else {
                     platform.newWorker("files").submit(dial, () -> {});
                 }

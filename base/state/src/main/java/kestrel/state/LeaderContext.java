@@ -5,7 +5,7 @@ import java.util.Optional;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.client.ReportCursor;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 import org.jspecify.annotations.Nullable;
 
 /** What the frame gives a funds leader. The encoders stay the same objects for the whole term. */
@@ -91,7 +91,7 @@ public interface LeaderContext {
      * Has an errand run, and its report given to {@link Leadership#onWitness}. Ask for one at a time. An errand that appends first
      * waits until the open batch has committed, and any attached standby has it.
      */
-    default void askWitness(WitnessErrand errand) {}
+    default void askWitness(WitnessRequest errand) {}
 
     /** What this member may hold on its disk. */
     default long diskBudgetBytes() {

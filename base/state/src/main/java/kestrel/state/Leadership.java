@@ -2,7 +2,7 @@ package kestrel.state;
 
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Venue;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 
 /**
  * A funds leader's decisions. What it holds outside the machine's state, such as waiting requests, ends with it. An
@@ -36,7 +36,7 @@ public interface Leadership {
     default void onAbsence(long millis) {}
 
     /** See {@link LeaderContext#askWitness}. */
-    default void onWitness(WitnessErrand.Report report) {}
+    default void onWitness(WitnessRequest.Report report) {}
 
     /** The {@link kestrel.protocol.TransferId#count} up to which the witness has every withdrawal that waits for it. */
     default long recordedCount() {

@@ -152,7 +152,8 @@ public final class Memory {
                     .forEach(share -> shares.add(
                             () -> indexed.addAndGet(table, tables.get(table).indexShare(share))));
         }
-        new LoadingCrew(bytes()).share(shares.size(), share -> shares.get(share).run());
+        new LoaderThreads(bytes())
+                .share(shares.size(), share -> shares.get(share).run());
         for (int table = 0; table < tables.size(); table++) {
             tables.get(table).requireIndexed(indexed.get(table));
         }

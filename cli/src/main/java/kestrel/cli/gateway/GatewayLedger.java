@@ -12,7 +12,7 @@ import kestrel.protocol.client.Accounts;
 import kestrel.web.LedgerSource;
 import org.jspecify.annotations.Nullable;
 
-/** The ledger for the HTTP door. Its thread and links are made for the first search. */
+/** The ledger for the HTTP API. Its thread and links are made for the first search. */
 final class GatewayLedger implements LedgerSource {
     private final Supplier<ClusterSpec> cluster;
     private @Nullable History history;

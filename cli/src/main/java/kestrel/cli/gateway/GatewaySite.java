@@ -1,9 +1,9 @@
 package kestrel.cli.gateway;
 
+import kestrel.apis.Site;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
-import kestrel.doors.Site;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public record GatewaySite(ClusterFolder folder, String name) implements Site {
 
     @Override
     public @Nullable String identity() {
-        return folder.doorIdentity(name);
+        return folder.apiIdentity(name);
     }
 
     @Override

@@ -1,4 +1,4 @@
-/** Puts a gateway's doors together from its cluster folder. */
+/** Puts a gateway's APIs together from its cluster folder. */
 @NullMarked
 package kestrel.cli.gateway;
 

@@ -12,8 +12,8 @@ import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.BucketMove;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.HeirDisk;
 import kestrel.cluster.Progress;
+import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.operations.ArchivedBackups;
 import kestrel.platform.Address;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,7 @@ public final class ArchiveCommand implements Runnable {
             where = used.map(bucket -> upload(folder, bucket))
                     .orElse(folder.archiveDir().toString());
         }
-        if (place.open() instanceof HeirDisk heir) {
+        if (place.open() instanceof RestoredArchiveDisk heir) {
             List<String> needed = Stream.concat(
                             heir.pendingFolders().stream(),
                             heir.damagedFiles().stream().map(file -> "a sound copy of " + file))
@@ -108,7 +108,8 @@ public final class ArchiveCommand implements Runnable {
             }
         }
         // After the switch, since a venue whose ledger has a gap for good must be able to move too.
-        if (!(place.open() instanceof HeirDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER))) {
+        if (!(place.open() instanceof RestoredArchiveDisk heir
+                && heir.pendingFolders().contains(ArchivePlace.LEDGER))) {
             place.bucket().ifPresent(bucket -> new BucketMove(folder, bucket).requireWholeLedger());
         }
         System.out.println("the archive is in " + where);

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import kestrel.cli.gateway.GatewayDoors;
+import kestrel.cli.gateway.GatewayApis;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.warm.CleanStops;
 import kestrel.cli.warm.WarmUp;
@@ -20,11 +20,11 @@ import kestrel.cluster.Ports;
 import kestrel.cluster.ProcessLock;
 import kestrel.cluster.SpareMachine;
 import kestrel.cluster.VolatileStorage;
-import kestrel.cluster.ailment.Ailing;
+import kestrel.cluster.injection.FaultyMachine;
 import kestrel.metrics.MetricsPort;
 import kestrel.metrics.Monitor;
 import kestrel.node.Node;
-import kestrel.operations.Caretaker;
+import kestrel.operations.ArchiveMaintenance;
 import kestrel.operations.StoredStates;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Role;
@@ -75,8 +75,8 @@ public final class NodeCommand implements Runnable {
         if (isAloneOnHost(folder, name)) {
             loop.useWholeHost();
         }
-        Ailing ailing = Ailing.isWanted(folder) ? new Ailing(folder, name, loop) : null;
-        Node node = ailing == null ? folder.newNode(name, loop) : folder.newAilingNode(name, ailing);
+        FaultyMachine faulty = FaultyMachine.isWanted(folder) ? new FaultyMachine(folder, name, loop) : null;
+        Node node = faulty == null ? folder.newNode(name, loop) : folder.newFaultyNode(name, faulty);
         node.onActive(active -> folder.shutOutReleasesBefore(active, loop::note));
         if (role == Role.SPARE) {
             node.offerMachine(new SpareMachine(folder.path()));
@@ -88,7 +88,7 @@ public final class NodeCommand implements Runnable {
                 loop.watchProcessor();
             }
         }
-        Caretaker caretaker = new Caretaker(
+        ArchiveMaintenance caretaker = new ArchiveMaintenance(
                 folder,
                 name,
                 () -> CompletableFuture.supplyAsync(node::vitals, loop::post).join(),
@@ -104,7 +104,7 @@ public final class NodeCommand implements Runnable {
         if (metrics != null) {
             Monitor monitor = new Monitor(
                     loop::post, () -> caretaker.addTo(node.vitals()), Monitor.PATIENCE, folder::certificatesEnd);
-            MetricsPort.open(metrics, () -> folder.doorIdentity(name), monitor, loop::note);
+            MetricsPort.open(metrics, () -> folder.apiIdentity(name), monitor, loop::note);
         }
         // Forty matching processes may be replaying together, and should not all set up their tuners together either.
         Duration delay = Duration.ofMillis(
@@ -117,7 +117,7 @@ public final class NodeCommand implements Runnable {
             tuner.favour(loop, role == Role.MATCHING);
         }
         if (role == Role.GATEWAY) {
-            GatewayDoors.open(folder, name, loop, node, door -> tuner.favour(door, true));
+            GatewayApis.open(folder, name, loop, node, api -> tuner.favour(api, true));
         }
         WarmUp.beside(folder, name, loop, node);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
@@ -133,7 +133,7 @@ public final class NodeCommand implements Runnable {
             left.completeOnTimeout(false, LEAVING_MILLIS, TimeUnit.MILLISECONDS).join();
         }));
         try {
-            loop.run(ailing == null ? node : ailing.around(node));
+            loop.run(faulty == null ? node : faulty.around(node));
         } finally {
             left.complete(false);
         }

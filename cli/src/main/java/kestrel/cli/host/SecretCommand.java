@@ -3,9 +3,9 @@ package kestrel.cli.host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.audit.Patience;
+import kestrel.audit.ClusterSurvey;
+import kestrel.audit.ProgressTimeout;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.cli.options.DirOption;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -74,7 +74,7 @@ public final class SecretCommand {
 
         private void requireKnown(ClusterSpec spec) {
             try (RemoteCluster remote = new RemoteCluster(spec)) {
-                Patience patience = new Patience(PATIENCE);
+                ProgressTimeout patience = new ProgressTimeout(PATIENCE);
                 List<String> silent;
                 do {
                     silent = remote.inspect(inspector -> inspector.spec().processes()).stream()
@@ -88,7 +88,7 @@ public final class SecretCommand {
                     throw new CommandException("these do not answer to the new secret: " + String.join(",", silent)
                             + "; copy the file to their hosts, or name those that are down with --without");
                 }
-                Survey survey = remote.survey();
+                ClusterSurvey survey = remote.survey();
                 if (survey.wiring().venue().sites().hasStandby() && !survey.isOfStandby()) {
                     requireKnownToStandby(remote, spec.members(0));
                 }
@@ -100,7 +100,7 @@ public final class SecretCommand {
             List<String> lacking =
                     new ArrayList<>(members.stream().map(STANDBY::concat).toList());
             lacking.removeAll(without);
-            Patience patience = new Patience(PATIENCE);
+            ProgressTimeout patience = new ProgressTimeout(PATIENCE);
             do {
                 members.stream()
                         .filter(member -> !without.contains(member))

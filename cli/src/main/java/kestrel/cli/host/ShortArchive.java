@@ -11,7 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import kestrel.audit.Patience;
+import kestrel.audit.ProgressTimeout;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Progress;
@@ -65,7 +65,7 @@ final class ShortArchive {
                                 folder.file().id()),
                         steps::incrementAndGet),
                 Thread.ofPlatform().name("read-archive").daemon()::start);
-        Patience patience = new Patience(longestSilence);
+        ProgressTimeout patience = new ProgressTimeout(longestSilence);
         while (!read.isDone()) {
             if (!patience.waitMore(steps.get())) {
                 Progress.say(archive + " does not answer");

@@ -16,9 +16,9 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.DrillMark;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.SitesView;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.spec.Endpoints;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -57,7 +57,7 @@ public final class StatusCommand implements Runnable {
                                     + deadEnds(states)
                                     + lines(states, ProcessState::waits)
                                     + lines(states, ProcessState::holes)
-                                    + sickness(states)
+                                    + degradation(states)
                                     + releases(states)
                                     + (DrillMark.isSet(cluster.folder())
                                             ? "\n\nthis venue is a drill, and nobody may pay its withdrawals"
@@ -65,7 +65,7 @@ public final class StatusCommand implements Runnable {
                                     + auctions(auctions)
                                     + sites.map(view -> "\n\n" + String.join("\n", view.sentences()))
                                             .orElse("")
-                                    + doors(cluster.folder()));
+                                    + apis(cluster.folder()));
         }
     }
 
@@ -74,12 +74,12 @@ public final class StatusCommand implements Runnable {
                 + states.stream().map(StatusCommand::row).collect(Collectors.joining("\n"));
     }
 
-    private static String sickness(List<ProcessState> states) {
+    private static String degradation(List<ProcessState> states) {
         StringBuilder lines = new StringBuilder();
         for (ProcessState state : states) {
-            Sickness sickness = state.sickness();
-            if (sickness != null) {
-                lines.append("\n").append(state.name()).append(" is sick: ").append(sickness.describe());
+            Degradation degradation = state.degradation();
+            if (degradation != null) {
+                lines.append("\n").append(state.name()).append(" is sick: ").append(degradation.describe());
             }
         }
         return lines.isEmpty() ? "" : "\n" + lines;
@@ -125,7 +125,7 @@ public final class StatusCommand implements Runnable {
                 .collect(Collectors.joining());
     }
 
-    private static String doors(ClusterFolder folder) {
+    private static String apis(ClusterFolder folder) {
         StringBuilder lines = new StringBuilder("\n");
         for (ProcessSpec gateway : folder.members(Role.GATEWAY)) {
             lines.append("\n").append(gateway.name()).append("  binary ").append(gateway.clientAddress());
@@ -192,8 +192,8 @@ public final class StatusCommand implements Runnable {
             } else if (state.spec().role() == Role.FUNDS) {
                 process.put("partition", state.spec().partition());
             }
-            Sickness sickness = state.sickness();
-            process.put("sick", sickness == null ? null : Words.of(sickness));
+            Degradation degradation = state.degradation();
+            process.put("sick", degradation == null ? null : Words.of(degradation));
             state.pid().ifPresent(pid -> process.put("pid", pid));
             state.shards().forEach(process.putArray("shards")::add);
             if (state.spec().clientAddress() != null) {

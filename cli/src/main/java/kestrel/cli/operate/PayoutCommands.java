@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.audit.Patience;
+import kestrel.audit.ProgressTimeout;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.CommandException;
@@ -55,7 +55,7 @@ final class PayoutCommands {
                         "the venue has no witness, so it knows of no payouts; see kestrel venue witness");
             }
             supersede.claim(client);
-            Patience patience = new Patience(Patience.RECOVERY);
+            ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
             long booked = 0;
             Pass pass;
             do {

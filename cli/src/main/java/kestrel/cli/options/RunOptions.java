@@ -7,7 +7,7 @@ import java.util.function.Function;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
-import kestrel.bench.door.Door;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.workload.Workload;
 import kestrel.cli.input.ListingFiles;
 import kestrel.cli.warm.WarmUp;
@@ -43,7 +43,7 @@ public final class RunOptions {
             names = "--door",
             paramLabel = "D",
             description = "binary (the default), http, websocket, fix, or all at once.")
-    Door door = Door.BINARY;
+    ApiKind api = ApiKind.BINARY;
 
     @Option(
             names = "--rate",
@@ -114,11 +114,11 @@ public final class RunOptions {
         } catch (IllegalArgumentException e) {
             throw new CommandException("--workload: " + e.getMessage(), e);
         }
-        if (breaker && door != Door.BINARY) {
+        if (breaker && api != ApiKind.BINARY) {
             throw new CommandException("--breaker is checked only through the binary door");
         }
-        settings.door = door;
-        settings.rate = rate == null ? door.defaultRate() : rate;
+        settings.api = api;
+        settings.rate = rate == null ? api.defaultRate() : rate;
         settings.seed = seed;
         settings.warmUp = Arguments.seconds("--warmup", warmUpSeconds);
         settings.accounts = accounts;

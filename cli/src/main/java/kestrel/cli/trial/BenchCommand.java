@@ -8,7 +8,7 @@ import kestrel.bench.Bench;
 import kestrel.bench.Settings;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
-import kestrel.bench.door.Door;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.fleet.Fleet;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.RunOptions;
@@ -140,7 +140,7 @@ public final class BenchCommand implements Runnable {
     }
 
     private static Summary bench(Target target, Settings settings, Duration time) {
-        if (settings.warmUp.compareTo(LONG_WARM_UP) < 0 && settings.door == Door.BINARY && settings.fleet == null) {
+        if (settings.warmUp.compareTo(LONG_WARM_UP) < 0 && settings.api == ApiKind.BINARY && settings.fleet == null) {
             settings.beforeTraffic = () -> SenderWarmUp.ofBench(target.folder(), settings);
         }
         return Bench.run(target, settings, time);

@@ -42,7 +42,7 @@ public final class SimCommand implements Runnable {
 
     /**
      * Its first 250 seeds found two old bugs (journal/fix.md). It is off so that a plain run spends its time on the
-     * core; what it costs was not measured. Use it after a change to FIX, the client or the tapes.
+     * core; what it costs was not measured. Use it after a change to FIX, the client or the session stores.
      */
     @Option(names = "--fix", description = "Add FIX sessions, and hold what they are told against the ledger.")
     boolean withFix;

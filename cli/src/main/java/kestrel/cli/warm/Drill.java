@@ -26,11 +26,11 @@ final class Drill implements Agent {
     private final List<Client> clients = new ArrayList<>();
     private final Inspector inspector;
     private final MixedDay day;
-    private final Upheavals upheavals;
+    private final RareTraffic upheavals;
     private final Message message = new Message();
     private final CompletableFuture<?> funded;
     private final long lastOwnAccount;
-    private @Nullable DoorDrill doors;
+    private @Nullable ApiDrill apis;
     private long startNanos;
     private long results;
 
@@ -38,19 +38,19 @@ final class Drill implements Agent {
         day = new MixedDay(listing, script.rate());
         group = new ClientGroup(platform);
         inspector = new Inspector(platform, folder.spec());
-        lastOwnAccount = script.hasDoors() ? DoorDrill.FIRST_ACCOUNT - 1 : Long.MAX_VALUE;
+        lastOwnAccount = script.hasApis() ? ApiDrill.FIRST_ACCOUNT - 1 : Long.MAX_VALUE;
         int count = 2 * folder.gateways().size();
         for (int i = 0; i < count; i++) {
             var options = folder.clientOptions(folder.operator(), i)
                     .accounts(new Accounts(List.of(new Accounts.Slice(1, lastOwnAccount, count, i))));
             clients.add(group.add(options, this::onReport));
         }
-        upheavals = new Upheavals(listing.pairs().getLast(), clients);
+        upheavals = new RareTraffic(listing.pairs().getLast(), clients);
         Client first = clients.getFirst();
         funded = first.whenReady()
                 .thenCompose(_ -> first.transfer(day.deposits(), _ -> {}))
                 .thenCompose(_ -> first.transfer(upheavals.deposits(), _ -> {}))
-                .thenRun(() -> doors = script.hasDoors() ? new DoorDrill(platform, folder, listing, first) : null);
+                .thenRun(() -> apis = script.hasApis() ? new ApiDrill(platform, folder, listing, first) : null);
     }
 
     long results() {
@@ -69,8 +69,8 @@ final class Drill implements Agent {
     @Override
     public long step(long nowNanos) {
         long dueNanos = funded.isDone() ? send(nowNanos) : nowNanos + MAX_BEHIND_NANOS;
-        if (doors != null) {
-            doors.endTurn();
+        if (apis != null) {
+            apis.endTurn();
         }
         return Math.min(dueNanos, Math.min(group.step(nowNanos), inspector.step(nowNanos)));
     }
@@ -80,8 +80,8 @@ final class Drill implements Agent {
         startNanos = Math.max(startNanos, nowNanos - MAX_BEHIND_NANOS - day.dueNanos());
         while (startNanos + day.dueNanos() <= nowNanos) {
             day.next(message);
-            if (doors != null && message.request.account > lastOwnAccount) {
-                doors.send(message);
+            if (apis != null && message.request.account > lastOwnAccount) {
+                apis.send(message);
                 continue;
             }
             Client client = clients.get((int) (message.request.account % clients.size()));

@@ -16,7 +16,7 @@ import kestrel.protocol.Words;
  * What a throwaway cluster is like, and what it does.
  *
  * @param rate messages a second of the {@link Drill}, or zero if the traffic comes from outside
- * @param cast the processes that a {@link StandIn} plays. The director plays all others.
+ * @param cast the processes that a {@link WarmUpNode} plays. The director plays all others.
  */
 record Script(boolean tls, int partitions, long rate, Duration limit, List<String> cast) {
     static final int ACCOUNTS = 4000;
@@ -24,7 +24,7 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
     private static final int PAIRS = 32;
     private static final long SEGMENT_BYTES = 1 << 20;
     private static final long SNAPSHOT_INTERVAL_MILLIS = 700;
-    /** Cold code on a busy host must not look dead or sick. */
+    /** Cold code on a busy host must not look dead or degraded. */
     private static final long PATIENCE_MILLIS = 5000;
 
     static Script parse(List<String> arguments) {
@@ -69,8 +69,8 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
         return plan;
     }
 
-    /** The director has no doors of its own. */
-    boolean hasDoors() {
+    /** The director has no APIs of its own. */
+    boolean hasApis() {
         return count(Role.GATEWAY) > 0;
     }
 

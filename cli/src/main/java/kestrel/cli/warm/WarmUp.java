@@ -70,9 +70,9 @@ public final class WarmUp {
             String role = process.roleName() + "-";
             cast.add(role + cast.stream().filter(name -> name.startsWith(role)).count());
         }
-        Throwaway throwaway;
+        WarmUpCluster throwaway;
         try {
-            throwaway = new Throwaway(script(folder, RATE, LIMIT, cast), false);
+            throwaway = new WarmUpCluster(script(folder, RATE, LIMIT, cast), false);
         } catch (CommandException e) {
             failed(e);
             cluster.up(timeout);
@@ -98,7 +98,7 @@ public final class WarmUp {
 
     /** Warms up a process that has just started, on other threads than its loop's. */
     public static void beside(ClusterFolder folder, String name, EventLoop loop, Node node) {
-        Optional<Part> offered = Part.take(folder, name);
+        Optional<WarmUpRole> offered = WarmUpRole.take(folder, name);
         if (offered.isPresent()) {
             node.setWarming(Warming.BEFORE_LIVE);
             inBackground(node, () -> play(offered.get(), loop, () -> false));
@@ -110,7 +110,7 @@ public final class WarmUp {
     /** Lends a client a cluster to send to, unless the host is too small for both. */
     static void asClient(ClusterFolder real, Consumer<ClusterFolder> rehearsal) {
         if (isWanted() && cores() >= LEAST_CORES_TO_WAIT) {
-            try (Throwaway throwaway = new Throwaway(script(real, 0, StandIn.LONGEST, List.of()), false)) {
+            try (WarmUpCluster throwaway = new WarmUpCluster(script(real, 0, WarmUpNode.LONGEST, List.of()), false)) {
                 rehearsal.accept(throwaway.folder());
             } catch (RuntimeException e) {
                 failed(e);
@@ -155,8 +155,8 @@ public final class WarmUp {
         } while (!status.live());
         if (!status.leader()) {
             String name = "funds-0";
-            try (Throwaway throwaway =
-                    new Throwaway(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {
+            try (WarmUpCluster throwaway =
+                    new WarmUpCluster(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {
                 // A leader needs all its cores, and real traffic warms it.
                 play(throwaway.part(name), loop, () -> statusOf(node, loop).leader());
             }
@@ -169,9 +169,9 @@ public final class WarmUp {
         return asked.join();
     }
 
-    private static void play(Part part, EventLoop loop, BooleanSupplier isNeededElsewhere) {
+    private static void play(WarmUpRole part, EventLoop loop, BooleanSupplier isNeededElsewhere) {
         long startNanos = System.nanoTime();
-        StandIn.play(part, isNeededElsewhere);
+        WarmUpNode.play(part, isNeededElsewhere);
         loop.note("warmed up for "
                 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms");
     }

@@ -60,7 +60,7 @@ class WarmUpRulesTest {
         Files.setLastModifiedTime(abandoned, FileTime.fromMillis(0));
         Files.setLastModifiedTime(cluster, FileTime.fromMillis(0));
 
-        Throwaway.discardAbandoned(fresh);
+        WarmUpCluster.discardAbandoned(fresh);
 
         try (Stream<Path> left = Files.list(temporary)) {
             assertThat(left).containsExactlyInAnyOrder(fresh, inUse, cluster);

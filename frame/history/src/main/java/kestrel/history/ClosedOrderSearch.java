@@ -32,7 +32,7 @@ final class ClosedOrderSearch {
     private final Search search;
     private final LogFiles log;
     private final OrderIndex index;
-    private final Lacks lacks;
+    private final SkippedRanges lacks;
     private final OrderEvents events = new OrderEvents();
     private final Longs positions = new Longs();
     private final List<Closed> found = new ArrayList<>();
@@ -50,7 +50,7 @@ final class ClosedOrderSearch {
 
     private long readBytes;
 
-    ClosedOrderSearch(Search search, LogFiles log, OrderIndex index, Lacks lacks) {
+    ClosedOrderSearch(Search search, LogFiles log, OrderIndex index, SkippedRanges lacks) {
         this.search = search;
         this.log = log;
         this.index = index;

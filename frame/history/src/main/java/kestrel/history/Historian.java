@@ -52,7 +52,7 @@ public final class Historian implements Agent {
         /** Where the log ended once it had passed the stamp. */
         long end = -1;
 
-        final Lacks lacks = new Lacks();
+        final SkippedRanges lacks = new SkippedRanges();
 
         Asked(Decoder question, Consumer<Encoder> answer, long deadlineNanos) {
             service = question.text();

@@ -83,7 +83,7 @@ final class LedgerIndex {
     }
 
     /**
-     * Mends one file, or adds one: that of the twin or of an earlier run if it fits the ledger, or else a new one.
+     * Repairs one file, or adds one: that of the twin or of an earlier run if it fits the ledger, or else a new one.
      *
      * @param isLost whether no copy has the entries at {@link #stuckAt}
      */

@@ -21,7 +21,7 @@ final class ResultSearch {
     private final Search search;
     private final LogFiles log;
     private final OrderIndex index;
-    private final Lacks lacks;
+    private final SkippedRanges lacks;
     private final OrderEvents events = new OrderEvents();
     private final List<Page.Found> found = new ArrayList<>();
     private final LongPredicate accounts;
@@ -30,7 +30,7 @@ final class ResultSearch {
     private long foundBytes;
     private boolean isWanted;
 
-    ResultSearch(Search search, LogFiles log, OrderIndex index, Lacks lacks) {
+    ResultSearch(Search search, LogFiles log, OrderIndex index, SkippedRanges lacks) {
         this.search = search;
         this.log = log;
         this.index = index;

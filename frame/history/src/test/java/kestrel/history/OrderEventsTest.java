@@ -72,7 +72,7 @@ class OrderEventsTest {
                         Search.closed(1, Request.ALL_PAIRS, 1, 2000, 2000),
                         new LogFiles().open(new Segments(new Folder(disk, "log", 7)), () -> null, log.end()),
                         new OrderIndex(new Folder(disk, "index", 7), SEGMENT_BYTES),
-                        new Lacks())
+                        new SkippedRanges())
                 .run();
         return ClosedOrder.read(page.entries().getFirst().read());
     }

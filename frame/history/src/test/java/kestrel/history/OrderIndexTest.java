@@ -51,7 +51,7 @@ class OrderIndexTest {
     void aSearchReadsNoSegmentThatLacksItsOrder() {
         String spoilt = disk.files("log").get(2);
         disk.zero(spoilt, Segments.HEADER_BYTES, 1000);
-        Lacks lacks = new Lacks();
+        SkippedRanges lacks = new SkippedRanges();
         assertThat(find(2000, lacks)).containsExactly(2000L);
         assertThat(lacks.isEmpty()).isTrue();
 
@@ -64,7 +64,7 @@ class OrderIndexTest {
     }
 
     @Test
-    void damageToTheIndexHidesNoOrderAndIsMended() {
+    void damageToTheIndexHidesNoOrderAndIsRepaired() {
         List<String> files = disk.files("index");
         disk.zero(files.get(0), 64, 256);
         disk.flipBit(files.get(1), 1, 4);
@@ -72,7 +72,7 @@ class OrderIndexTest {
         disk.overwrite(files.get(3), 0, disk.readAll(files.get(4)));
 
         for (long order = 1; order <= ORDERS; order += 7) {
-            assertThat(find(order, new Lacks())).containsExactly(order);
+            assertThat(find(order, new SkippedRanges())).containsExactly(order);
         }
         assertThat(index.unindexed(log())).hasSize(4);
         indexAll();
@@ -85,7 +85,7 @@ class OrderIndexTest {
         disk.delete(disk.files("log").getFirst());
         indexAll();
 
-        Lacks lacks = new Lacks();
+        SkippedRanges lacks = new SkippedRanges();
         assertThat(find(1, lacks)).singleElement().matches(gapEnd -> gapEnd > 1);
         assertThat(lacks.holes()).isEmpty();
         assertThat(disk.files("index")).hasSize(indexed - 1);
@@ -95,7 +95,7 @@ class OrderIndexTest {
         index.unindexed(log()).forEach(start -> index.write(log(), start, "twin", new Encoder()));
     }
 
-    private List<Long> find(long order, Lacks lacks) {
+    private List<Long> find(long order, SkippedRanges lacks) {
         Page page = new ResultSearch(Search.of(Search.Topic.ORDER, order % 50, order), log(), index, lacks).run();
         assertThat(page.next()).isEqualTo(Page.END);
         return page.entries().stream().map(Page.Found::stamp).toList();

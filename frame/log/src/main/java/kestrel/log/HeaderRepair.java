@@ -20,7 +20,7 @@ final class HeaderRepair {
     }
 
     /** {@code known} is the segment's first cursor, if earlier entries or the header itself have given that. */
-    void mend(long start, @Nullable Cursor known) {
+    void repair(long start, @Nullable Cursor known) {
         if (!segments.starts().contains(start) || !exists(start) || start >= stored.position()) {
             return;
         }
@@ -45,7 +45,7 @@ final class HeaderRepair {
     }
 
     /** For the segment that starts where the files end. On the log's writer, which may be about to add to it. */
-    void mendEmpty() {
+    void repairEmpty() {
         long start = stored.position();
         if (segments.starts().contains(start) && exists(start)) {
             try (DiskFile file = open(start)) {

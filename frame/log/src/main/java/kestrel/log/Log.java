@@ -370,17 +370,17 @@ public final class Log {
      * For damage at a segment's start that no other copy can supply. It changes nothing unless the header is bad and the
      * first entry is not. {@code known} is the cursor there, if the entries before it have been verified.
      */
-    public void mendHeader(long segment, @Nullable Cursor known, Runnable done) {
+    public void repairHeader(long segment, @Nullable Cursor known, Runnable done) {
         Cursor filed =
                 new Cursor(stored, Objects.requireNonNull(cache.find(stored)).chainAt(stored));
-        upkeepWorker.submit(() -> new HeaderRepair(segments, options, filed).mend(segment, known), done);
+        upkeepWorker.submit(() -> new HeaderRepair(segments, options, filed).repair(segment, known), done);
     }
 
     /** An empty log has no entry whose reading would show that its header is damaged. This looks, and writes it again. */
-    public void mendIfEmpty() {
+    public void repairIfEmpty() {
         if (end() == start()) {
             Cursor first = new Cursor(end(), endChain());
-            writeWorker.submit(() -> new HeaderRepair(segments, options, first).mendEmpty(), () -> {});
+            writeWorker.submit(() -> new HeaderRepair(segments, options, first).repairEmpty(), () -> {});
         }
     }
 

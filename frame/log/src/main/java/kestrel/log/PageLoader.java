@@ -5,7 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
-import kestrel.state.LoadingCrew;
+import kestrel.state.LoaderThreads;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ final class PageLoader {
 
     /** Returns or throws only once every thread has let go of the file. */
     void load(long expectedBytes) {
-        new LoadingCrew(expectedBytes).runOnEach(this::takeTurns);
+        new LoaderThreads(expectedBytes).runOnEach(this::takeTurns);
         if (failure != null) {
             throw failure;
         }

@@ -7,7 +7,7 @@ import kestrel.protocol.Bytes;
 /** What a log's files hold after the entries that can be read in turn. The later a kind, the more it shows. */
 public enum Remainder {
     NOTHING,
-    /** Bytes that hold no entry. Mending leaves them, where the damage was longer than the log. */
+    /** Bytes that hold no entry. Repairing leaves them, where the damage was longer than the log. */
     GARBAGE,
     /** The log went on, and a gap cuts that off. */
     ENTRIES;

@@ -34,7 +34,7 @@ public final class Snapshots {
 
     private final Folder folder;
     private final Consumer<String> onDamage;
-    private final Loans loans = new Loans();
+    private final SnapshotLeases loans = new SnapshotLeases();
     private volatile List<Kept> kept = List.of();
     private long nextNumber = 1;
 

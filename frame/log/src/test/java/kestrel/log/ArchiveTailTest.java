@@ -172,7 +172,7 @@ class ArchiveTailTest {
     }
 
     @Test
-    void mendsDamageInPlaceAndAMissingFile() {
+    void repairsDamageInPlaceAndAMissingFile() {
         extend(0, extend(0, extend(0, Cursor.START, 512), 1024), 1536);
         disk.delete(new Segments(folder).path(0));
         disk.flipBit(new Segments(folder).path(1024), 200, 0);

@@ -57,7 +57,7 @@ class ArchiveTest {
     }
 
     @Test
-    void mendsADamagedCopyWhileItStillHasTheSegment() {
+    void repairsADamagedCopyWhileItStillHasTheSegment() {
         store(0);
         disk.flipBit(new Segments(folder).path(0), 300, 0);
         assertThat(readable()).isEqualTo(192);

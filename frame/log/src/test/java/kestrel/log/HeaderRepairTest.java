@@ -16,23 +16,23 @@ class HeaderRepairTest {
 
     @ParameterizedTest
     @ValueSource(ints = {512, 1536})
-    void mendsAFlippedBitAnywhereInAHeaderThatNothingPrecedes(int segment) {
+    void repairsAFlippedBitAnywhereInAHeaderThatNothingPrecedes(int segment) {
         for (int offset = 0; offset < Segments.HEADER_BYTES; offset++) {
             test.disk.flipBit(test.segment(segment), offset, offset % 8);
-            mend(segment, null);
+            repair(segment, null);
             assertThat(test.scanFiles(Cursor.START)).as("byte %d", offset).isEqualTo(test.log.end());
         }
     }
 
     @Test
-    void mendsSeveralHeadersInARowForGood() {
+    void repairsSeveralHeadersInARowForGood() {
         test.disk.flipBit(test.segment(512), 2, 0);
         test.disk.zero(test.segment(1024), 0, Segments.HEADER_BYTES);
         test.disk.zero(test.segment(1536), 0, Segments.HEADER_BYTES);
 
-        mend(512, null);
-        mend(1024, items.get(15).end());
-        mend(1536, items.get(23).end());
+        repair(512, null);
+        repair(1024, items.get(15).end());
+        repair(1536, items.get(23).end());
 
         test.disk.losePower();
         test.reopen(Cursor.START);
@@ -45,14 +45,14 @@ class HeaderRepairTest {
         byte[] stale = test.disk.readAll(test.segment(512));
         test.disk.overwrite(test.segment(segment), 0, stale);
 
-        mend(segment, null);
-        mend(segment, items.get(segment / 64 - 1).end());
+        repair(segment, null);
+        repair(segment, items.get(segment / 64 - 1).end());
 
         assertThat(test.disk.readAll(test.segment(segment))).startsWith(stale);
     }
 
-    private void mend(long segment, @Nullable Cursor known) {
-        test.log.mendHeader(segment, known, () -> {});
+    private void repair(long segment, @Nullable Cursor known) {
+        test.log.repairHeader(segment, known, () -> {});
         test.upkeep.finish();
     }
 }

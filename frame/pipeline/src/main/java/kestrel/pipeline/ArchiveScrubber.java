@@ -14,9 +14,9 @@ import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Log;
-import kestrel.pipeline.ArchiveMender.Outcome;
 import kestrel.pipeline.ArchiveReader.Gap;
 import kestrel.pipeline.ArchiveReader.Start;
+import kestrel.pipeline.ArchiveRepairer.Outcome;
 import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Hole;
 import kestrel.pipeline.spec.Setting;
@@ -49,7 +49,7 @@ final class ArchiveScrubber {
     private final RetiredRecords retired;
     private final Supplier<@Nullable ArchivePolicy> policies;
     private final Runnable onGap;
-    private final ArchiveMender mender;
+    private final ArchiveRepairer repairer;
     private final long intervalNanos;
     /** The gaps that no copy can fill, by their first positions. */
     private final TreeMap<Long, Loss> losses = new TreeMap<>();
@@ -77,7 +77,7 @@ final class ArchiveScrubber {
     private long lastRetried;
     private boolean busy;
     private boolean gapNoted;
-    private boolean mending;
+    private boolean repairing;
     private boolean unreachable;
     private boolean suspected;
     private boolean urgent;
@@ -103,9 +103,9 @@ final class ArchiveScrubber {
         this.onGap = onGap;
         reader = new ArchiveReader(archive);
         intervalNanos = host.tuning().nanos(Setting.SCRUB_INTERVAL_MS);
-        mender = new ArchiveMender(host, store, archive, guard);
+        repairer = new ArchiveRepairer(host, store, archive, guard);
         this.landmarks = landmarks;
-        retired = new RetiredRecords(store, mender);
+        retired = new RetiredRecords(store, repairer);
     }
 
     boolean hasGap() {
@@ -134,7 +134,7 @@ final class ArchiveScrubber {
 
     /** Whether it is taking entries from the other copies, or trying to. */
     boolean isFilling() {
-        return mending || earlierOffer() != null;
+        return repairing || earlierOffer() != null;
     }
 
     /** Whether the start takes account of a retired twin's record. If not, that twin is asked. */
@@ -197,7 +197,7 @@ final class ArchiveScrubber {
         Cursor offered = earlierOffer();
         ArchivePolicy policy = policies.get();
         if (policy == null || policy.heldFrom() == Long.MAX_VALUE) {
-            dueAt = Upkeep.nextTick(nowNanos);
+            dueAt = MaintenanceSchedule.nextTick(nowNanos);
         } else if (cursor == null) {
             begin(nowNanos, policy, log, end);
         } else if (offered != null) {
@@ -205,12 +205,12 @@ final class ArchiveScrubber {
             beginAt(offered, offered.equals(store.origin()), end);
         } else if (isPointStale()) {
             movePoint(cursor);
-        } else if (!mending && !failedReads.isEmpty()) {
+        } else if (!repairing && !failedReads.isEmpty()) {
             checkFailedRead(policy, failedReads.removeFirst(), cursor, end);
         } else {
             checkNext(nowNanos, policy, cursor, end);
         }
-        return busy ? Agent.IDLE : Math.max(dueAt, Upkeep.nextTick(nowNanos));
+        return busy ? Agent.IDLE : Math.max(dueAt, MaintenanceSchedule.nextTick(nowNanos));
     }
 
     /** The reader's position may have been no entry's, so only a read from the file's start shows damage. */
@@ -235,13 +235,13 @@ final class ArchiveScrubber {
     private void goBackTo(Cursor gap) {
         cursor = cursor != null && cursor.position() > gap.position() ? gap : cursor;
         verified = Math.min(verified, gap.position());
-        mending = true;
+        repairing = true;
     }
 
     /** Only a gap moves it back. */
     private boolean isPointStale() {
         long sure = verifiedWithoutLoss();
-        return point.coarse(sure) > keptPoint || (sure < keptPoint && (mending || !losses.isEmpty()));
+        return point.coarse(sure) > keptPoint || (sure < keptPoint && (repairing || !losses.isEmpty()));
     }
 
     private long verifiedWithoutLoss() {
@@ -279,7 +279,7 @@ final class ArchiveScrubber {
     private void begin(long nowNanos, ArchivePolicy policy, Log log, long end) {
         Cursor origin = store.origin();
         if (origin == null || !(policy.forGood() || store.hasWholeLog())) {
-            dueAt = Upkeep.nextTick(nowNanos);
+            dueAt = MaintenanceSchedule.nextTick(nowNanos);
             return;
         }
         busy = true;
@@ -296,7 +296,7 @@ final class ArchiveScrubber {
             if (own.isFinal()) {
                 begin.accept(own);
             } else {
-                mender.findStart(origin, own.cursor(), begin);
+                repairer.findStart(origin, own.cursor(), begin);
             }
         });
     }
@@ -342,7 +342,7 @@ final class ArchiveScrubber {
                 rememberFiles(policy);
             }
             finishPass(nowNanos);
-            dueAt = Upkeep.nextTick(nowNanos);
+            dueAt = MaintenanceSchedule.nextTick(nowNanos);
             if (!losses.isEmpty()) {
                 retryLoss(policy, end);
             }
@@ -360,11 +360,11 @@ final class ArchiveScrubber {
                 verified = Math.max(verified, next);
                 resume(host.bookScrub(
                         Math.min(next - from.position(), next <= bySizeUntil ? 1 : ArchiveReader.READ_BYTES),
-                        urgent || suspected || mending ? Long.MAX_VALUE : isAwaited ? end - start : 0));
+                        urgent || suspected || repairing ? Long.MAX_VALUE : isAwaited ? end - start : 0));
             } else {
                 verified = Math.min(verified, from.position());
                 noteGap(gap);
-                mend(policy, gap, Set.of(), outcome -> {
+                repair(policy, gap, Set.of(), outcome -> {
                     if (outcome instanceof Outcome.Lost lost) {
                         losses.put(from.position(), new Loss(from, lost, gap.isOwed()));
                         gapNoted |= gap.isOwed();
@@ -376,15 +376,15 @@ final class ArchiveScrubber {
     }
 
     /** What a witness answers for, this copy does too, or the loss would be forgotten once the witness has moved. */
-    private void mend(ArchivePolicy policy, Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
-        mender.mend(gap, witnesses, outcome -> {
+    private void repair(ArchivePolicy policy, Gap gap, Set<String> witnesses, Consumer<Outcome> done) {
+        repairer.repair(gap, witnesses, outcome -> {
             if (outcome instanceof Outcome.Lost lost && !lost.inventories().isEmpty()) {
                 Inventory theirs =
                         lost.inventories().stream().reduce(Inventory::with).orElseThrow();
-                // A gap that was mended is judged afresh.
+                // A gap that was repaired is judged afresh.
                 onWorker(
                         () -> landmarks.adopt(policy, theirs),
-                        hasGrown -> done.accept(hasGrown && !gap.isOwed() ? new Outcome.Mended() : lost));
+                        hasGrown -> done.accept(hasGrown && !gap.isOwed() ? new Outcome.Repaired() : lost));
             } else {
                 done.accept(outcome);
             }
@@ -423,7 +423,7 @@ final class ArchiveScrubber {
 
     private void finishPass(long nowNanos) {
         unreachable = false;
-        mending = false;
+        repairing = false;
         hasPassed = true;
         if (gapNoted && losses.values().stream().noneMatch(Loss::isOwed)) {
             gapNoted = false;
@@ -448,9 +448,9 @@ final class ArchiveScrubber {
         busy = true;
         onWorker(() -> check(policy, loss.first(), end, 0), gap -> {
             if (gap.first().equals(loss.first())) {
-                mend(policy, gap, loss.lost().witnesses(), outcome -> onRetried(loss, gap, outcome));
+                repair(policy, gap, loss.lost().witnesses(), outcome -> onRetried(loss, gap, outcome));
             } else {
-                onRetried(loss, gap, new Outcome.Mended());
+                onRetried(loss, gap, new Outcome.Repaired());
             }
         });
     }
@@ -478,8 +478,8 @@ final class ArchiveScrubber {
     private void noteGap(Gap gap) {
         long position = gap.first().position();
         boolean isDamage = gap.isOwed() && position >= ownStart;
-        boolean isNoted = mending && gapNoted;
-        mending = true;
+        boolean isNoted = repairing && gapNoted;
+        repairing = true;
         if (isNoted || !isDamage) {
             return;
         }

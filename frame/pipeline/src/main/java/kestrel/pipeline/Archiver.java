@@ -10,9 +10,9 @@ import kestrel.log.Log;
 import kestrel.log.Mark;
 import kestrel.pipeline.health.Damage;
 import kestrel.pipeline.health.Hole;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
@@ -143,23 +143,23 @@ final class Archiver {
     }
 
     /** For a log that is whole. */
-    Wholeness wholeness(Log log) {
+    ReplicaIntegrity wholeness(Log log) {
         ArchivePolicy policy = policy();
         if (policy == null) {
-            return Wholeness.ARCHIVE_UNCHECKED;
+            return ReplicaIntegrity.ARCHIVE_UNCHECKED;
         }
         if (needsNothing(policy)) {
-            return Wholeness.WHOLE;
+            return ReplicaIntegrity.WHOLE;
         }
         boolean cannotWrite =
                 isLedger ? copier.failure() instanceof ArchiveCopier.Result.Away : copier.failure() != null;
         if (cannotWrite || host.archiveWatch.isHung() || scrubber.isLacking()) {
-            return Wholeness.ARCHIVE_HOLE;
+            return ReplicaIntegrity.ARCHIVE_HOLE;
         }
         if (scrubber.verified() < log.start()) {
-            return Wholeness.ARCHIVE_UNCHECKED;
+            return ReplicaIntegrity.ARCHIVE_UNCHECKED;
         }
-        return scrubber.hasGap() ? Wholeness.ARCHIVE_LOSS : Wholeness.WHOLE;
+        return scrubber.hasGap() ? ReplicaIntegrity.ARCHIVE_LOSS : ReplicaIntegrity.WHOLE;
     }
 
     List<Hole> lost() {

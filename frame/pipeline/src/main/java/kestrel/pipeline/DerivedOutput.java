@@ -12,7 +12,7 @@ import kestrel.state.Invariant;
  * Takes a derived machine's output into its log. After a restart the log is ahead of the machine, whose output must then
  * be the very bytes that the log holds.
  */
-final class DerivedOutput implements Piece.Output {
+final class DerivedOutput implements WorkBatch.Output {
     private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
     private static final long SPILL_BYTES = 128 * 1024;
     private static final long FLUSH_NANOS = 2_000_000_000L;

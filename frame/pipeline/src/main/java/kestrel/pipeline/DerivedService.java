@@ -53,7 +53,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     private final Store<DerivedMachine> store;
     private final Set<String> retiredPeers = new LinkedHashSet<>();
     private final Digests digests = new Digests();
-    private final DeadEnd deadEnd;
+    private final StartFailure deadEnd;
     private Wiring wiring;
     private boolean retired;
     private List<String> consumers;
@@ -66,7 +66,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         this.index = index;
         this.machines = machines;
         name = wiring.service(index);
-        deadEnd = new DeadEnd(host.platform(), name);
+        deadEnd = new StartFailure(host.platform(), name);
         inputCount = wiring.firstInputs(index);
         consumers = wiring.consumers(index);
         retired = !wiring.twins(index).contains(host.mesh().self());
@@ -130,7 +130,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     /** Applies about {@code inputBytes} at most, and returns {@code nowNanos} if it got that far. */
     public long step(long nowNanos, long inputBytes) {
         long before = appliedBytes();
-        Piece piece = nextPiece(inputBytes);
+        WorkBatch piece = nextPiece(inputBytes);
         if (piece != null) {
             piece.apply();
         }
@@ -139,26 +139,26 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
     }
 
     /** As {@link #step}, but the crew applies the input, and a later turn publishes the output. */
-    public long stepWith(Crew crew, long nowNanos, long inputBytes) {
+    public long stepWith(OffloadPool crew, long nowNanos, long inputBytes) {
         if (run != null && run.piece.isLent()) {
             return IDLE;
         }
         // This comes first, since only a machine that has no input waiting can start a snapshot.
         long deadline = tend(nowNanos);
-        Piece piece = nextPiece(inputBytes);
+        WorkBatch piece = nextPiece(inputBytes);
         if (piece != null) {
             crew.add(piece);
         }
         return deadline;
     }
 
-    /** See {@link Piece#lastWork}. It has no bound while a crew has the machine. */
+    /** See {@link WorkBatch#lastWork}. It has no bound while a crew has the machine. */
     public long lastWork() {
         return run == null ? 0 : run.piece.isLent() ? Integer.MAX_VALUE : run.piece.lastWork();
     }
 
     /** About this much input for any thread to apply, or null if there is none. {@link #tend} publishes the output. */
-    private @Nullable Piece nextPiece(long inputBytes) {
+    private @Nullable WorkBatch nextPiece(long inputBytes) {
         return run == null || run.piece.isLent() ? null : run.nextPiece(inputBytes);
     }
 
@@ -176,7 +176,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             run.tend(nowNanos);
             // A snapshot would have to wait for the rest of the piece.
             if (run.piece.inputBytes() > 0) {
-                return nowNanos + Upkeep.TICK_NANOS;
+                return nowNanos + MaintenanceSchedule.TICK_NANOS;
             }
         }
         return store.step(nowNanos);
@@ -325,10 +325,10 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         final Inputs feed;
         final List<Upstream> inputs;
         final Merge merge;
-        final Piece piece;
+        final WorkBatch piece;
         final DerivedOutput output;
         final RecentTrades trades = new RecentTrades();
-        final Piece.Output noteTrades = trades::add;
+        final WorkBatch.Output noteTrades = trades::add;
         final String consumerName = ServiceNames.twin(name, host.mesh().self());
         final BitSet inputsCaughtUp = new BitSet();
         long stamp;
@@ -352,7 +352,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
             this.log = log;
             machine = state.machine();
             memory = state.memory();
-            piece = new Piece(machine);
+            piece = new WorkBatch(machine);
             output =
                     new DerivedOutput(host.platform(), name, log, state.header().output());
             stamp = state.header().stamp();
@@ -389,7 +389,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
         }
 
         @Nullable
-        Piece nextPiece(long inputBytes) {
+        WorkBatch nextPiece(long inputBytes) {
             publish();
             // A replay could copy pages for a snapshot faster than they are written, and so double the memory.
             if (halt != null || !output.hasRoom() || (!live && host.snapshotWriter.isSwamped())) {
@@ -413,7 +413,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
                 checkLive();
             }
             if (nowNanos >= tickAt) {
-                tickAt = nowNanos + Upkeep.TICK_NANOS;
+                tickAt = nowNanos + MaintenanceSchedule.TICK_NANOS;
                 if (store.isInDoubt()) {
                     tendDoubt();
                 } else {
@@ -463,7 +463,7 @@ public final class DerivedService implements Agent, Source, Store.Owner<DerivedM
 
         private void publish() {
             piece.moveOutputTo(output, noteTrades);
-            Piece.Failure failure = piece.failure();
+            WorkBatch.Failure failure = piece.failure();
             if (failure == null) {
                 watermark = Math.max(watermark, piece.inputBytes() == 0 ? takenWatermark : piece.appliedStamp());
             } else if (halt == null) {

@@ -49,7 +49,7 @@ public final class Host {
     private final Map<String, Source> sources = new TreeMap<>();
     final Pins pins;
     final Rebuilds rebuilds;
-    final Garbage garbage;
+    final HeapReclaimer garbage;
     private final Set<Link> holders = new HashSet<>();
     private final List<Worker> loaders = new ArrayList<>();
     private final Block scrubBlock = new Block(0);
@@ -111,12 +111,12 @@ public final class Host {
         snapshotWorker = mesh.platform().newWorker("snapshots");
         snapshotWriter = new SnapshotWriter(snapshotWorker);
         streamServer = new StreamServer(this, mesh);
-        CopyServer.serve(this, mesh);
+        ReplicaFileServer.serve(this, mesh);
         mesh.on(MessageType.HOLD, (from, _) -> holders.add(from));
         mesh.onLinkChange(holders::remove);
         pins = new Pins(mesh);
         rebuilds = new Rebuilds(mesh, sources::get);
-        garbage = new Garbage(mesh.platform()::collectGarbage);
+        garbage = new HeapReclaimer(mesh.platform()::collectGarbage);
     }
 
     public Mesh mesh() {
@@ -241,7 +241,8 @@ public final class Host {
      * them out, since those of some dozen logs together would hold up a batch for half a millisecond.
      */
     public long nextTick(long nowNanos) {
-        lastTickAt = Math.max(Upkeep.nextTick(nowNanos), platform().polls() ? lastTickAt + CHORE_GAP_NANOS : 0);
+        lastTickAt =
+                Math.max(MaintenanceSchedule.nextTick(nowNanos), platform().polls() ? lastTickAt + CHORE_GAP_NANOS : 0);
         return lastTickAt;
     }
 

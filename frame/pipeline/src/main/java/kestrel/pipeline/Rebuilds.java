@@ -43,17 +43,17 @@ public final class Rebuilds {
 
     /** For the tool: whether an answer to {@link MessageType#READ_ARCHIVED} has what it asked for. */
     public static boolean hasEntries(Decoder answer) {
-        return answer.hasRemaining() && answer.u8() == CopyServer.BLOCK;
+        return answer.hasRemaining() && answer.u8() == ReplicaFileServer.BLOCK;
     }
 
     /** For a tool: where the log starts, if an answer to {@link MessageType#READ_BLOCK} says that it has been trimmed. */
     public static @Nullable Cursor trimmedTo(Decoder answer) {
-        return answer.hasRemaining() && answer.u8() == CopyServer.TRIMMED ? Cursor.read(answer) : null;
+        return answer.hasRemaining() && answer.u8() == ReplicaFileServer.TRIMMED ? Cursor.read(answer) : null;
     }
 
     /** For a tool: where the log goes on, if an answer to {@link MessageType#READ_ARCHIVED} says that the copy lacks the entries. */
     public static @Nullable Cursor lackingUpTo(Decoder answer) {
-        return answer.hasRemaining() && answer.u8() == CopyServer.LACKING
+        return answer.hasRemaining() && answer.u8() == ReplicaFileServer.LACKING
                 ? Remains.read(answer).next()
                 : null;
     }
@@ -65,7 +65,7 @@ public final class Rebuilds {
             var _ = question.varint();
             Encoder out = new Encoder();
             if (files != null) {
-                CopyServer.readPiece(files, files.kept().getLast(), question.varint(), out);
+                ReplicaFileServer.readPiece(files, files.kept().getLast(), question.varint(), out);
             }
             answer.accept(out);
         });

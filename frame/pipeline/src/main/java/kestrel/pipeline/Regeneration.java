@@ -14,7 +14,7 @@ public final class Regeneration {
     private static final int INPUT_BYTES_PER_TURN = 32 * 1024;
 
     private final Inputs inputs;
-    private final Piece piece;
+    private final WorkBatch piece;
     private final LogOptions options;
     private final Block made = new Block(0);
     private long wanted;
@@ -24,7 +24,7 @@ public final class Regeneration {
     Regeneration(Restored<DerivedMachine> state, Inputs inputs, LogOptions options) {
         this.inputs = inputs;
         this.options = options;
-        piece = new Piece(state.machine());
+        piece = new WorkBatch(state.machine());
         wanted = state.header().output().position();
         made.reset(wanted, state.header().output().chain());
     }
@@ -48,7 +48,7 @@ public final class Regeneration {
     /** Returns true if it could do more at once. */
     boolean step(long nowNanos) {
         if (nowNanos >= tickAt) {
-            tickAt = nowNanos + Upkeep.TICK_NANOS;
+            tickAt = nowNanos + MaintenanceSchedule.TICK_NANOS;
             inputs.follow(false, true);
         }
         if (made.end() - givenUpTo >= options.blockBytes() || piece.failure() != null) {

@@ -12,20 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** Where retired twins' archives start. After two moves they alone may have the older record, and a new twin learns of them late. */
 final class RetiredRecords {
     private final Store<?> store;
-    private final ArchiveMender mender;
+    private final ArchiveRepairer repairer;
     private final Map<String, Cursor> starts = new HashMap<>();
     private final Set<String> asked = new HashSet<>();
 
-    RetiredRecords(Store<?> store, ArchiveMender mender) {
+    RetiredRecords(Store<?> store, ArchiveRepairer repairer) {
         this.store = store;
-        this.mender = mender;
+        this.repairer = repairer;
     }
 
     /** Asks a twin that has yet to say. */
     boolean hasHeard(String twin) {
         Cursor origin = store.origin();
         if (origin != null && !starts.containsKey(twin) && asked.add(twin)) {
-            mender.askStart(twin, origin, start -> {
+            repairer.askStart(twin, origin, start -> {
                 asked.remove(twin);
                 if (start != null) {
                     starts.put(twin, start);

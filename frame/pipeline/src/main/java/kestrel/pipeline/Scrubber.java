@@ -8,7 +8,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.platform.Agent;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log from its start in the background, and has damage and holes mended. */
+/** Reads a log from its start in the background, and has damage and holes repaired. */
 final class Scrubber {
     private static final long YIELD_NANOS = 5_000_000_000L;
     private static final long LIST_NANOS = 1_000_000_000;
@@ -18,7 +18,7 @@ final class Scrubber {
     private final Store<?> store;
     private final Log log;
     private final long intervalNanos;
-    private final Mender mender;
+    private final LogRepairer repairer;
     private final StartInquiry inquiry;
 
     /** Until then, a service that is catching up has the disk to itself. */
@@ -40,7 +40,7 @@ final class Scrubber {
         this.host = host;
         this.store = store;
         this.log = log;
-        mender = new Mender(
+        repairer = new LogRepairer(
                 host,
                 store,
                 log,
@@ -59,18 +59,18 @@ final class Scrubber {
         return damageNoted || log.missingBytes() > 0;
     }
 
-    /** Whether damage before a position may yet be found, or mended by a replay from a snapshot before that. */
+    /** Whether damage before a position may yet be found, or repaired by a replay from a snapshot before that. */
     boolean mayRegenerateBefore(long position) {
-        return !whole && !mender.cannotRegenerate() && (cursor == null || cursor.position() < position);
+        return !whole && !repairer.cannotRegenerate() && (cursor == null || cursor.position() < position);
     }
 
     void close() {
-        mender.rest();
+        repairer.rest();
     }
 
     /** Where another copy said its log starts, when asked for damaged entries before that; otherwise zero. */
     long peerStart() {
-        return mender.peerStart();
+        return repairer.peerStart();
     }
 
     /** A read failed, so check the log soon. */
@@ -79,7 +79,7 @@ final class Scrubber {
     }
 
     long step(long nowNanos) {
-        boolean more = mender.step(nowNanos);
+        boolean more = repairer.step(nowNanos);
         if (nowNanos >= listAt) {
             listAt = Agent.IDLE;
             host.upkeepWorker.submit(log.segments()::lastDeleted, this::onListed);
@@ -136,7 +136,7 @@ final class Scrubber {
     private void finishPass(long nowNanos) {
         if (whole) {
             store.verifySnapshots();
-            log.mendIfEmpty();
+            log.repairIfEmpty();
         }
         store.copyTailIfQuiet(log);
         if (damageNoted) {
@@ -144,7 +144,7 @@ final class Scrubber {
         }
         damageNoted = false;
         inPass = false;
-        mender.rest();
+        repairer.rest();
         whole = true;
         // Processes that started together should not all check together.
         dueAt = nowNanos + intervalNanos - host.platform().random().nextLong(intervalNanos / 2);
@@ -176,7 +176,7 @@ final class Scrubber {
                                 + "; repairing it from " + store.peers()
                                 + ". Keep them running until it is whole, and check this disk");
             }
-            mender.mend(position, known);
+            repairer.repair(position, known);
         }
     }
 

@@ -85,7 +85,7 @@ final class SnapshotTaker<M extends StateMachine> {
         return pendingEnd >= 0;
     }
 
-    /** The snapshot to fall back on stays the same while it may be the one from which the log has to be mended. */
+    /** The snapshot to fall back on stays the same while it may be the one from which the log has to be repaired. */
     void keepIfSettled(long settled, Log log, Snapshots files, Scrubber scrubber) {
         if (settled < pendingEnd) {
             log.flush();

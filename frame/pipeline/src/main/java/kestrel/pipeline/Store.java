@@ -21,8 +21,8 @@ import kestrel.log.SnapshotHeader;
 import kestrel.log.Snapshots;
 import kestrel.log.TailCopy;
 import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.Source;
@@ -267,11 +267,11 @@ public final class Store<M extends StateMachine> {
             return Agent.IDLE;
         }
         if (inDoubt) {
-            return nowNanos + Upkeep.TICK_NANOS;
+            return nowNanos + MaintenanceSchedule.TICK_NANOS;
         }
         if (needsSnapshot) {
             replaceWith(_ -> true);
-            return nowNanos + Upkeep.TICK_NANOS;
+            return nowNanos + MaintenanceSchedule.TICK_NANOS;
         }
         if (log == null || scrubber == null || snapshots == null) {
             return Agent.IDLE;
@@ -670,19 +670,19 @@ public final class Store<M extends StateMachine> {
         return scrubber != null && scrubber.isWhole();
     }
 
-    /** Whether what consumers cannot read now may yet be mended. */
-    public boolean isMending() {
+    /** Whether what consumers cannot read now may yet be repaired. */
+    public boolean isRepairing() {
         return isArchived() ? !isWhole() : !wholeness().hasLog();
     }
 
-    public Wholeness wholeness() {
+    public ReplicaIntegrity wholeness() {
         if (log == null || scrubber == null) {
-            return Wholeness.LOG_UNCHECKED;
+            return ReplicaIntegrity.LOG_UNCHECKED;
         }
         if (!scrubber.isWhole() || !schedule.hasFirst()) {
-            return scrubber.hasHole() ? Wholeness.LOG_HOLE : Wholeness.LOG_UNCHECKED;
+            return scrubber.hasHole() ? ReplicaIntegrity.LOG_HOLE : ReplicaIntegrity.LOG_UNCHECKED;
         }
-        return archiver == null ? Wholeness.WHOLE : archiver.wholeness(log);
+        return archiver == null ? ReplicaIntegrity.WHOLE : archiver.wholeness(log);
     }
 
     /** The log is read from the newest snapshot's position while that snapshot loads, since it is nearly always intact. */
@@ -703,7 +703,7 @@ public final class Store<M extends StateMachine> {
         });
     }
 
-    private void readLog(Found found) {
+    private void readLog(StartupFiles found) {
         found.readLog();
         LogEnd end = owner.opensLogFirst() ? found.logAfterNewest() : null;
         found.openedFirst = end == null ? null : openLog(end);
@@ -718,7 +718,7 @@ public final class Store<M extends StateMachine> {
         return owner.holdsChoices() ? logFolder : null;
     }
 
-    private void useLogFirst(Found found) {
+    private void useLogFirst(StartupFiles found) {
         Log first = found.openedFirst;
         if (first != null) {
             snapshots = found.snapshots;
@@ -735,7 +735,7 @@ public final class Store<M extends StateMachine> {
         return state;
     }
 
-    private void onFirstState(Found found, Restored<M> state) {
+    private void onFirstState(StartupFiles found, Restored<M> state) {
         Log first = found.openedFirst;
         if (first == null) {
             if (!closed) {
@@ -749,7 +749,7 @@ public final class Store<M extends StateMachine> {
         }
     }
 
-    private Found findFiles() {
+    private StartupFiles findFiles() {
         Snapshots files = new Snapshots(snapshotFolder, this::noteLater);
         files.finishReplacing(replacedLog());
         if (archiver != null) {
@@ -759,10 +759,10 @@ public final class Store<M extends StateMachine> {
         segments.forgetCached();
         // This stops the process if the files are another cluster's.
         segments.starts().forEach(segments::startCursor);
-        return new Found(files, segments, options);
+        return new StartupFiles(files, segments, options);
     }
 
-    private Opened<M> open(Found found, Restored<M> state) {
+    private Opened<M> open(StartupFiles found, Restored<M> state) {
         LogEnd end = found.logAfter(state.header().output());
         return new Opened<>(found.snapshots, end == null ? null : openLog(end), found.trimmedTo(), state);
     }

@@ -21,7 +21,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.health.Damage;
-import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
@@ -43,7 +43,7 @@ class ArchivingTest {
     private SimDisk ofB = rig.world.host("b").disk("archive");
     private final Upstream stream =
             rig.tool(() -> {}).open(StreamSpec.prompt(ServiceNames.SETTLEMENT), NAMES, Cursor.START);
-    private List<Tape> twins = List.of();
+    private List<SessionStore> twins = List.of();
     private long lastStamp;
 
     @Test
@@ -79,7 +79,7 @@ class ArchivingTest {
 
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 15_000));
         start(false);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(Arrays.equals(ofA.readAll(old), intact))
                 .as("mended by the first pass")
                 .isEqualTo(losesFile);
@@ -89,7 +89,7 @@ class ArchivingTest {
                 >= twins.getFirst().status().start());
     }
 
-    /** The other twin is away, so nothing is mended. */
+    /** The other twin is away, so nothing is repaired. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFailedReadOfAnOldFileCountsAtOnceAndThroughARestartIfTheFileIsDamaged(boolean damaged) {
@@ -105,20 +105,20 @@ class ArchivingTest {
             ofA.flipBit(ofA.files("ledger").get(40), Segments.HEADER_BYTES + 50, 0);
         }
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
-        Wholeness wanted = damaged ? Wholeness.ARCHIVE_HOLE : Wholeness.WHOLE;
+        ReplicaIntegrity wanted = damaged ? ReplicaIntegrity.ARCHIVE_HOLE : ReplicaIntegrity.WHOLE;
 
-        Tape first = rig.twin("a", ofA);
+        SessionStore first = rig.twin("a", ofA);
         rig.world.host("a").post(() -> first.store().suspectDamage(old + 200));
         rig.await(() -> first.status().whole() || first.status().wholeness().isHole());
         assertThat(first.status().wholeness()).isEqualTo(wanted);
         rig.runMillis(1000);
         stop();
 
-        Tape second = rig.twin("a", ofA);
+        SessionStore second = rig.twin("a", ofA);
         rig.runMillis(5000);
         assertThat(second.status().wholeness()).isEqualTo(wanted);
         twins = List.of(second, rig.twin("b", ofB));
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -197,7 +197,7 @@ class ArchivingTest {
 
         rig.runMillis(40_000);
         assertThat(verdicts).containsExactly("", Damage.UNREACHABLE);
-        assertThat(twins.getFirst().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+        assertThat(twins.getFirst().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
 
         ofA.syncTakesUpTo(Duration.ofMillis(1));
         rig.runMillis(Duration.ofMinutes(40).toMillis());
@@ -251,7 +251,7 @@ class ArchivingTest {
         record();
         assertThat(ofA.files("ledger")).isEqualTo(held);
         assertThat(twins.getFirst().status().start()).isEqualTo(trimmed);
-        assertThat(twins).allMatch(twin -> twin.status().wholeness() == Wholeness.ARCHIVE_HOLE);
+        assertThat(twins).allMatch(twin -> twin.status().wholeness() == ReplicaIntegrity.ARCHIVE_HOLE);
 
         ofA.restore(storage);
         awaitTrimming();
@@ -280,7 +280,7 @@ class ArchivingTest {
     void aTwinThatFirstStartedOnTheMountPointTakesTheStorageThatHasTheLedger() {
         start(false);
         stop();
-        Tape b = rig.twin("b", ofB);
+        SessionStore b = rig.twin("b", ofB);
         b.record(rangeClosed(1, 200));
         rig.await(() -> ofB.files("ledger").size() > 2);
         stop();
@@ -291,7 +291,7 @@ class ArchivingTest {
     }
 
     @Test
-    void archivesThatAreDamagedAtDifferentPlacesOfOneFileMendEachOther() {
+    void archivesThatAreDamagedAtDifferentPlacesOfOneFileRepairEachOther() {
         start(false);
         record();
         awaitTrimming();
@@ -302,7 +302,7 @@ class ArchivingTest {
         ofA.flipBit(file, Segments.HEADER_BYTES + 400, 0);
 
         start(false);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @ParameterizedTest
@@ -324,12 +324,12 @@ class ArchivingTest {
         Map<String, Integer> sizes = sizes(ofA);
 
         start(shared);
-        awaitAll(Wholeness.ARCHIVE_LOSS);
+        awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         assertThat(twins).allMatch(twin -> twin.status().whole());
         assertThat(sizes(ofB)).isEqualTo(sizes);
 
         ofA.create(lost).write(0, bytes, 0, bytes.length);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -346,7 +346,7 @@ class ArchivingTest {
         assertThat(twins).noneMatch(twin -> twin.status().whole());
 
         ofB.restore(storage);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -360,7 +360,7 @@ class ArchivingTest {
         ofB.delete(file);
 
         start(false);
-        assertThat(twins.getLast().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+        assertThat(twins.getLast().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     private void start(boolean shared) {
@@ -392,17 +392,17 @@ class ArchivingTest {
         twins.forEach(twin -> twin.record(rangeClosed(lastStamp + 1, lastStamp + 200)));
         lastStamp += 200;
         rig.runMillis(500);
-        stream.pin(Tape.CONSUMER, twins.getFirst().visible());
+        stream.pin(SessionStore.CONSUMER, twins.getFirst().visible());
         rig.runMillis(5000);
     }
 
     private void awaitTrimming() {
         rig.await(() -> twins.stream()
                 .allMatch(twin -> twin.status().start() > twin.visible() - 1024
-                        && twin.status().wholeness() == Wholeness.WHOLE));
+                        && twin.status().wholeness() == ReplicaIntegrity.WHOLE));
     }
 
-    private void awaitAll(Wholeness wanted) {
+    private void awaitAll(ReplicaIntegrity wanted) {
         rig.await(() -> twins.stream().allMatch(twin -> twin.status().wholeness() == wanted));
     }
 

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Voter {@code a} takes the snapshot of voter {@code b}, and has a longer log. */
 class FetchedSnapshotTest {
     private final Rig rig = new Rig(1);
-    private final Tape a = rig.tape("a", Tape.VOTER);
-    private final Tape b = rig.tape("b", Tape.VOTER);
+    private final SessionStore a = rig.sessionStore("a", SessionStore.VOTER);
+    private final SessionStore b = rig.sessionStore("b", SessionStore.VOTER);
 
     @BeforeEach
     void recordBeyondTheSnapshot() {
@@ -59,9 +59,9 @@ class FetchedSnapshotTest {
         }
         rig.world.host("a").kill();
         SimDisk disk = rig.world.host("a").disk();
-        disk.delete(disk.files(Store.logPath(Tape.VOTER)).getFirst());
+        disk.delete(disk.files(Store.logPath(SessionStore.VOTER)).getFirst());
 
-        Tape restarted = rig.tape("a", Tape.VOTER);
+        SessionStore restarted = rig.sessionStore("a", SessionStore.VOTER);
         rig.await(() -> restarted.store().log() != null);
 
         assertThat(restarted.lostLog).isEqualTo(parted);
@@ -82,9 +82,12 @@ class FetchedSnapshotTest {
                 .size();
         rig.world.host("a").kill();
         SimDisk disk = rig.world.host("a").disk();
-        disk.files(Store.logPath(Tape.VOTER)).stream().limit(earlier).toList().forEach(disk::delete);
+        disk.files(Store.logPath(SessionStore.VOTER)).stream()
+                .limit(earlier)
+                .toList()
+                .forEach(disk::delete);
 
-        Tape restarted = rig.tape("a", Tape.VOTER);
+        SessionStore restarted = rig.sessionStore("a", SessionStore.VOTER);
         rig.runMillis(1000);
         if (otherLags) {
             catchUp(end);

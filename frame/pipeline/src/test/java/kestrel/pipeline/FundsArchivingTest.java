@@ -16,9 +16,9 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.pipeline.health.Damage;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
@@ -40,7 +40,7 @@ class FundsArchivingTest {
     private final Rig rig = new Rig(1);
     private final SimDisk ofA = rig.world.host("a").disk("archive");
     private SimDisk ofB = rig.world.host("b").disk("archive");
-    private List<Tape> members = List.of();
+    private List<SessionStore> members = List.of();
     private List<Long> backups = List.of();
     private long lastStamp;
     private int today;
@@ -55,7 +55,7 @@ class FundsArchivingTest {
 
         assertThat(a().status().start()).isPositive();
         assertThat(readable(ofA, Cursor.START)).isEqualTo(a().visible());
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(verify()).isEmpty();
     }
 
@@ -74,7 +74,7 @@ class FundsArchivingTest {
         assertThat(files(ofA).starts().higher(first(ofA))).isGreaterThan(endOfFirst);
         long kept = first(ofA);
         start(shared);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(verify()).isEmpty();
         assertThat(first(ofA)).isEqualTo(kept);
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isZero();
@@ -131,7 +131,7 @@ class FundsArchivingTest {
             trim();
             assertThat(a().visible() - first(ofA)).isBetween(2048L, 2048L + 3 * 533);
         }
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -150,7 +150,9 @@ class FundsArchivingTest {
 
     @Test
     void anUpgradedVenueBeginsItsRecordWithWhatItsLogsStillHave() {
-        members = NAMES.stream().map(name -> rig.tape(name, Tape.FUNDS)).toList();
+        members = NAMES.stream()
+                .map(name -> rig.sessionStore(name, SessionStore.FUNDS))
+                .toList();
         record(200);
         trim();
         long start = a().status().start();
@@ -158,7 +160,7 @@ class FundsArchivingTest {
         start(false);
         record(200);
         trim();
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(first(ofA)).isPositive().isEqualTo(start);
         assertThat(verify()).isEmpty();
     }
@@ -175,7 +177,7 @@ class FundsArchivingTest {
         rig.tune(Rig.TINY);
         start(true);
         record(200);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(readable(ofA, Cursor.START)).isBetween(1L, a().status().start() - 1);
         assertThat(verify()).isEmpty();
     }
@@ -189,9 +191,9 @@ class FundsArchivingTest {
         rig.world.host("a").kill();
         rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_LOG, 1));
 
-        Tape archiving = rig.member("a", ofA);
+        SessionStore archiving = rig.member("a", ofA);
 
-        rig.await(() -> archiving.status().wholeness() == Wholeness.ARCHIVE_LOSS);
+        rig.await(() -> archiving.status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
     }
 
     @ParameterizedTest
@@ -218,13 +220,13 @@ class FundsArchivingTest {
         start(false);
         record(200);
         trim();
-        Encoder question = new Encoder().text(Tape.FUNDS).varint(Long.MAX_VALUE);
+        Encoder question = new Encoder().text(SessionStore.FUNDS).varint(Long.MAX_VALUE);
         Cursor.START.write(question);
         Block given = new Block(0);
         rig.world
                 .host("a")
                 .post(() -> a().link("b").call(MessageType.READ_ARCHIVED, question, answer -> {
-                    assertThat(Objects.requireNonNull(answer).u8()).isEqualTo(CopyServer.BLOCK);
+                    assertThat(Objects.requireNonNull(answer).u8()).isEqualTo(ReplicaFileServer.BLOCK);
                     given.read(answer);
                 }));
 
@@ -233,16 +235,16 @@ class FundsArchivingTest {
     }
 
     @Test
-    void damageInTheRecordIsFoundByAnAuditAndMendedFromTheOther() {
+    void damageInTheRecordIsFoundByAnAuditAndRepairedFromTheOther() {
         start(false);
         record(200);
         trim();
-        ofA.flipBit(ofA.files(Tape.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
-        ofA.delete(ofA.files(Tape.FUNDS).get(3));
+        ofA.flipBit(ofA.files(SessionStore.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
+        ofA.delete(ofA.files(SessionStore.FUNDS).get(3));
 
         assertThat(verify()).contains("cannot be read");
         rig.await(() -> readable(ofA, Cursor.START) == a().visible());
-        assertThat(ofA.files(Tape.FUNDS)).isEqualTo(ofB.files(Tape.FUNDS));
+        assertThat(ofA.files(SessionStore.FUNDS)).isEqualTo(ofB.files(SessionStore.FUNDS));
     }
 
     @ParameterizedTest
@@ -256,12 +258,12 @@ class FundsArchivingTest {
 
         assertThat(verify()).isEqualTo(Damage.gapAt(first));
         start(true);
-        awaitAll(Wholeness.ARCHIVE_LOSS);
+        awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isPositive();
 
         recordOnDay(day + 31);
         assertThat(verify()).isEmpty();
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @ParameterizedTest
@@ -277,7 +279,7 @@ class FundsArchivingTest {
             NAMES.forEach(any -> rig.world.host(any).kill());
             SimDisk data = rig.world.host(name).disk();
             data.files("marks/archive").forEach(data::delete);
-            data.files(Store.marksPath(Tape.FUNDS)).stream()
+            data.files(Store.marksPath(SessionStore.FUNDS)).stream()
                     .filter(mark -> !mark.endsWith(".start"))
                     .forEach(data::delete);
             if (!shared) {
@@ -288,10 +290,10 @@ class FundsArchivingTest {
         }
 
         assertThat(verify()).isEqualTo(Damage.gapAt(lost));
-        awaitAll(Wholeness.ARCHIVE_LOSS);
+        awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         recordOnDay(33);
         assertThat(verify()).isEmpty();
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -303,7 +305,7 @@ class FundsArchivingTest {
         for (String name : NAMES) {
             rig.world.host(name).kill();
             SimDisk data = rig.world.host(name).disk();
-            data.files(Store.marksPath(Tape.FUNDS)).stream()
+            data.files(Store.marksPath(SessionStore.FUNDS)).stream()
                     .filter(file -> file.endsWith(ArchiveVisits.MARK) || file.endsWith(".recording"))
                     .forEach(data::delete);
         }
@@ -311,15 +313,15 @@ class FundsArchivingTest {
                 .map(files(ofA)::path)
                 .forEach(ofA::delete);
         start(true);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(verify()).isEmpty();
 
         long first = first(ofA);
-        ofA.rename(files(ofA).path(first), Tape.FUNDS + "/elsewhere");
+        ofA.rename(files(ofA).path(first), SessionStore.FUNDS + "/elsewhere");
         assertThat(verify()).isEqualTo(Damage.gapAt(first));
-        rig.await(() -> a().status().wholeness() == Wholeness.ARCHIVE_LOSS);
-        ofA.rename(Tape.FUNDS + "/elsewhere", files(ofA).path(first));
-        awaitAll(Wholeness.WHOLE);
+        rig.await(() -> a().status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
+        ofA.rename(SessionStore.FUNDS + "/elsewhere", files(ofA).path(first));
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @Test
@@ -330,7 +332,7 @@ class FundsArchivingTest {
         rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_DAYS, 90));
 
         start(true);
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
         assertThat(first(ofA)).isPositive();
         assertThat(verify()).isEmpty();
     }
@@ -342,7 +344,7 @@ class FundsArchivingTest {
         record(200);
         trim();
         assertThat(a().status().start()).isPositive();
-        assertThat(ofA.files(Tape.FUNDS)).isEmpty();
+        assertThat(ofA.files(SessionStore.FUNDS)).isEmpty();
 
         for (int round = 0; round < 3; round++) {
             backUp();
@@ -350,7 +352,7 @@ class FundsArchivingTest {
             trim();
         }
         assertThat(first(ofA)).isBetween(backups.getFirst() - 512, backups.getFirst());
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @ParameterizedTest
@@ -390,10 +392,13 @@ class FundsArchivingTest {
     /** As on a new disk, whose log has a hole before its snapshot. */
     @Test
     void aLogThatCannotBeReadIsNoFailureOfTheArchiveWhileItIsBeingFilledIn() {
-        members = List.of(rig.tape("a", Tape.FUNDS));
+        members = List.of(rig.sessionStore("a", SessionStore.FUNDS));
         record(200);
         rig.world.host("a").kill();
-        rig.world.host("a").disk().flipBit(Store.logPath(Tape.FUNDS) + "/" + "0".repeat(20) + ".segment", 100, 0);
+        rig.world
+                .host("a")
+                .disk()
+                .flipBit(Store.logPath(SessionStore.FUNDS) + "/" + "0".repeat(20) + ".segment", 100, 0);
 
         members = List.of(rig.member("a", ofA));
         rig.runMillis(3000);
@@ -431,7 +436,7 @@ class FundsArchivingTest {
         rig.runMillis(40_000);
 
         assertThat(vital(Vital.ARCHIVE_FAILING)).isPositive();
-        assertThat(a().status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+        assertThat(a().status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     @Test
@@ -442,7 +447,7 @@ class FundsArchivingTest {
         trim();
         assertThat(isUnfinished()).isFalse();
 
-        ofA.flipBit(ofA.files(Tape.FUNDS).getFirst(), Segments.HEADER_BYTES + 5, 0);
+        ofA.flipBit(ofA.files(SessionStore.FUNDS).getFirst(), Segments.HEADER_BYTES + 5, 0);
         assertThat(verify()).isEqualTo(Damage.gapAt(0));
         rig.runMillis(5000);
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isPositive();
@@ -456,22 +461,22 @@ class FundsArchivingTest {
         backUp();
         record(200);
         trim();
-        ofA.delete(ofA.files(Tape.FUNDS).getFirst());
+        ofA.delete(ofA.files(SessionStore.FUNDS).getFirst());
 
         start(true);
-        awaitAll(Wholeness.ARCHIVE_LOSS);
+        awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
         assertThat(verify()).isEqualTo(Damage.gapAt(0));
         backUp();
-        awaitAll(Wholeness.WHOLE);
+        awaitAll(ReplicaIntegrity.WHOLE);
     }
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aStopMendsOrTellsOfAGapThatTheRoutineCheckHasNotReached(boolean fileIsGone, boolean logHasIt) {
+    void aStopRepairsOrTellsOfAGapThatTheRoutineCheckHasNotReached(boolean fileIsGone, boolean logHasIt) {
         start(false);
         backUp();
         record(1);
-        String file = ofA.files(Tape.FUNDS).getFirst();
+        String file = ofA.files(SessionStore.FUNDS).getFirst();
         if (fileIsGone) {
             ofA.delete(file);
         } else {
@@ -515,7 +520,7 @@ class FundsArchivingTest {
         start(false);
         backUp();
         record(1);
-        String first = ofA.files(Tape.FUNDS).getFirst();
+        String first = ofA.files(SessionStore.FUNDS).getFirst();
         ofA.rename(first, first.replace("0000.segment", "1000.segment"));
         damageLog();
 
@@ -530,7 +535,7 @@ class FundsArchivingTest {
         rig.runMillis(6000);
     }
 
-    private Tape a() {
+    private SessionStore a() {
         return members.getFirst();
     }
 
@@ -563,13 +568,13 @@ class FundsArchivingTest {
 
     private void trim() {
         rig.world.host("tool").kill();
-        Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(Tape.FUNDS), NAMES, Cursor.START);
+        Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(SessionStore.FUNDS), NAMES, Cursor.START);
         rig.runMillis(500);
-        stream.pin(Tape.CONSUMER, a().visible());
+        stream.pin(SessionStore.CONSUMER, a().visible());
         rig.runMillis(5000);
     }
 
-    private void awaitAll(Wholeness wanted) {
+    private void awaitAll(ReplicaIntegrity wanted) {
         rig.await(() -> members.stream().allMatch(member -> member.status().wholeness() == wanted));
     }
 
@@ -602,7 +607,7 @@ class FundsArchivingTest {
     }
 
     private static Segments files(SimDisk archive) {
-        return new Segments(new Folder(archive, Tape.FUNDS, 1));
+        return new Segments(new Folder(archive, SessionStore.FUNDS, 1));
     }
 
     private static long first(SimDisk archive) {

@@ -18,55 +18,56 @@ class RetentionTest {
 
     @Test
     void theGraceLastsUntilTheDiskIsNearlyShort() {
-        Tape tape = rig.tape("a", Tape.GRACED);
-        Upstream stream = follow(Tape.GRACED);
-        tape.record(rangeClosed(1, 250));
+        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
+        Upstream stream = follow(SessionStore.GRACED);
+        sessionStore.record(rangeClosed(1, 250));
         rig.runMillis(200);
-        stream.pin(Tape.CONSUMER, tape.visible());
+        stream.pin(SessionStore.CONSUMER, sessionStore.visible());
         rig.runMillis(2000);
-        assertThat(tape.status().diskBytes()).isGreaterThan(BUDGET_BYTES / 2);
-        assertThat(tape.status().start()).isZero();
+        assertThat(sessionStore.status().diskBytes()).isGreaterThan(BUDGET_BYTES / 2);
+        assertThat(sessionStore.status().start()).isZero();
 
-        tape.record(rangeClosed(251, 350));
+        sessionStore.record(rangeClosed(251, 350));
         rig.runMillis(1000);
-        assertThat(tape.status().diskBytes()).isLessThan(BUDGET_BYTES * 3 / 4);
+        assertThat(sessionStore.status().diskBytes()).isLessThan(BUDGET_BYTES * 3 / 4);
     }
 
     @Test
     void theGraceGivesWayOnlyAtThreeQuartersAndHasNoOrderRefused() {
-        Tape tape = rig.tape("a", Tape.GRACED);
-        Upstream stream = follow(Tape.GRACED);
+        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
+        Upstream stream = follow(SessionStore.GRACED);
         long most = 0;
         for (int entry = 1; entry <= 400; entry++) {
-            tape.record(rangeClosed(entry, entry));
-            stream.pin(Tape.CONSUMER, tape.visible());
+            sessionStore.record(rangeClosed(entry, entry));
+            stream.pin(SessionStore.CONSUMER, sessionStore.visible());
             for (int millis = 0; millis < 10; millis++) {
                 rig.runMillis(1);
-                most = Math.max(most, tape.status().diskBytes());
-                assertThat(tape.status().start() == 0 || most > BUDGET_BYTES * 3 / 4)
+                most = Math.max(most, sessionStore.status().diskBytes());
+                assertThat(sessionStore.status().start() == 0 || most > BUDGET_BYTES * 3 / 4)
                         .isTrue();
-                assertThat(tape.isShortOfDisk(rig.world.host("a").disk())).isFalse();
+                assertThat(sessionStore.isShortOfDisk(rig.world.host("a").disk()))
+                        .isFalse();
             }
         }
-        assertThat(tape.status().start()).isPositive();
+        assertThat(sessionStore.status().start()).isPositive();
     }
 
     @Test
     void theGraceGivesWayToALargeSnapshotToo() {
-        Tape tape = rig.tape("a", Tape.GRACED);
-        tape.stateBytes = BUDGET_BYTES * 27 / 100;
-        Upstream stream = follow(Tape.GRACED);
+        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
+        sessionStore.stateBytes = BUDGET_BYTES * 27 / 100;
+        Upstream stream = follow(SessionStore.GRACED);
         for (int entry = 1; entry <= 400; entry++) {
-            tape.record(rangeClosed(entry, entry));
-            stream.pin(Tape.CONSUMER, tape.visible());
+            sessionStore.record(rangeClosed(entry, entry));
+            stream.pin(SessionStore.CONSUMER, sessionStore.visible());
             for (int millis = 0; millis < 50; millis++) {
                 rig.runMillis(1);
-                assertThat(tape.isShortOfDisk(rig.world.host("a").disk()))
-                        .as(tape.status()::toString)
+                assertThat(sessionStore.isShortOfDisk(rig.world.host("a").disk()))
+                        .as(sessionStore.status()::toString)
                         .isFalse();
             }
         }
-        assertThat(tape.status().start()).isPositive();
+        assertThat(sessionStore.status().start()).isPositive();
     }
 
     private Upstream follow(String service) {

@@ -58,27 +58,27 @@ public final class Rig {
         return spec(1, "secret");
     }
 
-    /** Starts a process that holds a copy of a tape, and lets it open its files. */
-    public Tape tape(String process, String service) {
-        return tape(process, service, null);
+    /** Starts a process that holds a copy of a session store, and lets it open its files. */
+    public SessionStore sessionStore(String process, String service) {
+        return sessionStore(process, service, null);
     }
 
     /** The same, for a ledger with an archive. */
-    Tape twin(String process, Disk archive) {
-        return tape(process, ServiceNames.SETTLEMENT, archive);
+    SessionStore twin(String process, Disk archive) {
+        return sessionStore(process, ServiceNames.SETTLEMENT, archive);
     }
 
     /** The same, for a funds log. */
-    Tape member(String process, Disk archive) {
-        return tape(process, Tape.FUNDS, archive);
+    SessionStore member(String process, Disk archive) {
+        return sessionStore(process, SessionStore.FUNDS, archive);
     }
 
-    Tape tape(String process, String service, @Nullable Disk archive) {
-        Tape tape = world.host(process)
-                .start(platform -> new Tape(
+    SessionStore sessionStore(String process, String service, @Nullable Disk archive) {
+        SessionStore sessionStore = world.host(process)
+                .start(platform -> new SessionStore(
                         new Mesh(platform, tuned, process), world.host(process).disk(), service, archive));
-        await(() -> tape.store().log() != null || tape.store().needsSnapshot());
-        return tape;
+        await(() -> sessionStore.store().log() != null || sessionStore.store().needsSnapshot());
+        return sessionStore;
     }
 
     /** Starts a tool that follows logs and runs {@code consumer} each turn. */

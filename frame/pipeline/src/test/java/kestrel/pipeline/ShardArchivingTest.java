@@ -10,7 +10,7 @@ import kestrel.log.Cursor;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.pipeline.health.Damage;
-import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
@@ -27,15 +27,15 @@ class ShardArchivingTest {
     @Test
     void aTwinThatCannotArchiveIsNotWhole() {
         archive("a").leaveFree(0);
-        Tape a = start("a");
+        SessionStore a = start("a");
         record(List.of(a, start("b")));
 
-        assertThat(a.status().wholeness()).isEqualTo(Wholeness.ARCHIVE_HOLE);
+        assertThat(a.status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
     }
 
     @Test
     void aRetiredTwinIsNeededUntilItsRecordHasBeenCopied() {
-        Tape a = leaveTheRecordToTheRetiredTwin();
+        SessionStore a = leaveTheRecordToTheRetiredTwin();
         start("c");
         a.retiredPeers = List.of("c");
 
@@ -54,17 +54,17 @@ class ShardArchivingTest {
         rig.world.host("a").kill();
         forgetArchive("a");
         start("c");
-        Tape a = start("a");
+        SessionStore a = start("a");
         a.retiredPeers = List.of("c");
         rig.runMillis(15_000);
 
-        assertThat(a.status().wholeness()).isEqualTo(Wholeness.WHOLE);
+        assertThat(a.status().wholeness()).isEqualTo(ReplicaIntegrity.WHOLE);
         assertThat(canSpareRetired(a)).isTrue();
     }
 
     @Test
     void anAuditWaitsWhileTheRecordIsBeingCopiedAndThenAnswersForIt() {
-        Tape a = leaveTheRecordToTheRetiredTwin();
+        SessionStore a = leaveTheRecordToTheRetiredTwin();
         archive("a").leaveFree(0);
         start("c");
         a.retiredPeers = List.of("c");
@@ -83,12 +83,12 @@ class ShardArchivingTest {
     }
 
     /** As after two moves. Returns a twin that has heard only from the other new one. */
-    private Tape leaveTheRecordToTheRetiredTwin() {
+    private SessionStore leaveTheRecordToTheRetiredTwin() {
         record(Rig.NAMES.stream().map(this::start).toList());
         Rig.NAMES.forEach(name -> rig.world.host(name).kill());
         List.of("a", "b").forEach(this::forgetArchive);
-        Tape a = start("a");
-        Tape b = start("b");
+        SessionStore a = start("a");
+        SessionStore b = start("b");
         rig.await(() -> a.status().whole() && b.status().whole());
         rig.runMillis(15_000);
         assertThat(files("a").starts().first()).isPositive();
@@ -104,29 +104,29 @@ class ShardArchivingTest {
                 .forEach(data::delete);
     }
 
-    private Tape start(String name) {
-        return rig.tape(name, SHARD, archive(name));
+    private SessionStore start(String name) {
+        return rig.sessionStore(name, SHARD, archive(name));
     }
 
-    private void record(List<Tape> twins) {
+    private void record(List<SessionStore> twins) {
         rig.runMillis(1000);
         long now = rig.world.trueWallMicros();
         twins.forEach(twin -> twin.record(rangeClosed(now + 1, now + 200).map(Stamp::at)));
         rig.runMillis(3000);
         Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(SHARD), Rig.NAMES, Cursor.START);
         rig.runMillis(500);
-        stream.pin(Tape.CONSUMER, twins.getFirst().visible());
+        stream.pin(SessionStore.CONSUMER, twins.getFirst().visible());
         rig.runMillis(5000);
     }
 
-    private boolean canSpareRetired(Tape twin) {
+    private boolean canSpareRetired(SessionStore twin) {
         List<Boolean> answers = new ArrayList<>();
         rig.world.host("a").post(() -> answers.add(twin.store().canSpare("c")));
         rig.await(() -> !answers.isEmpty());
         return answers.getFirst();
     }
 
-    private String verify(Tape twin) {
+    private String verify(SessionStore twin) {
         List<String> answers = new ArrayList<>();
         rig.world.host("a").post(() -> twin.store().verifyArchive(answers::add));
         rig.await(() -> !answers.isEmpty());

@@ -14,7 +14,7 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.log.Segments;
 import kestrel.log.Snapshots;
-import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.stream.StreamSpec;
@@ -30,8 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
     private final Rig rig = new Rig(1);
-    private final Tape a = rig.tape("a", "tape");
-    private final Tape b = rig.tape("b", "tape");
+    private final SessionStore a = rig.sessionStore("a", "tape");
+    private final SessionStore b = rig.sessionStore("b", "tape");
     private final SimDisk disk = rig.world.host("a").disk();
     private final Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
 
@@ -49,7 +49,7 @@ class StoreTest {
     void trimsOnlyWhatItsConsumerHasLetGo() {
         assertThat(a.status().start()).isZero();
 
-        stream.pin(Tape.CONSUMER, 2000);
+        stream.pin(SessionStore.CONSUMER, 2000);
         rig.runMillis(500);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
     }
@@ -63,9 +63,9 @@ class StoreTest {
         }
         Store.doubt(new Folder(disk, "", Rig.spec().id()), "tape");
 
-        assertThat(rig.tape("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
+        assertThat(rig.sessionStore("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
         rig.world.host("a").kill();
-        assertThat(rig.tape("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
+        assertThat(rig.sessionStore("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
     }
 
     @Test
@@ -75,7 +75,7 @@ class StoreTest {
         byte[] intact = disk.readAll(segment);
         disk.zero(segment, 30, 300);
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
-        Tape restarted = rig.tape("a", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
         rig.runMillis(500);
         assertThat(restarted.store().covered().output()).isEqualTo(Cursor.START);
 
@@ -87,14 +87,14 @@ class StoreTest {
     /** Without the mark, as after an upgrade, only the twin can tell. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLostOldestFileIsMendedBeforeTheCopyIsWhole(boolean withoutMark) {
+    void aLostOldestFileIsRepairedBeforeTheCopyIsWhole(boolean withoutMark) {
         rig.world.host("a").kill();
         disk.delete(disk.files(Store.logPath("tape")).getFirst());
         if (withoutMark) {
             disk.files("marks").forEach(disk::delete);
         }
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
-        Tape restarted = rig.tape("a", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
         rig.runMillis(2000);
         assertThat(restarted.status().whole()).isFalse();
 
@@ -104,12 +104,12 @@ class StoreTest {
     }
 
     @Test
-    void aQuietTailThatIsTornOnBothTwinsIsMendedFromItsCopy() {
+    void aQuietTailThatIsTornOnBothTwinsIsRepairedFromItsCopy() {
         String last = disk.files(Store.logPath("tape")).getLast();
         byte[] intact = disk.readAll(last);
         damageBothTwins(own -> own.cut(last, intact.length - 7));
 
-        List<Tape> restarted = List.of(rig.tape("a", "tape"), rig.tape("b", "tape"));
+        List<SessionStore> restarted = List.of(rig.sessionStore("a", "tape"), rig.sessionStore("b", "tape"));
         rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
         assertThat(disk.readAll(last)).isEqualTo(intact);
     }
@@ -121,9 +121,9 @@ class StoreTest {
         List<Boolean> changed = new ArrayList<>();
         a.hasPeer = false;
         rig.world.host("a").post(() -> {
-            Mender mender = new Mender(a.host, a.store(), log, changed::add);
-            mender.mend(last, log.segments().startCursor(last));
-            mender.rest();
+            LogRepairer repairer = new LogRepairer(a.host, a.store(), log, changed::add);
+            repairer.repair(last, log.segments().startCursor(last));
+            repairer.rest();
             a.store().delete();
         });
 
@@ -132,25 +132,25 @@ class StoreTest {
     }
 
     @Test
-    void aQuietLogGivesUpDamageThatNobodyCanMendOnceNobodyNeedsIt() {
+    void aQuietLogGivesUpDamageThatNobodyCanRepairOnceNobodyNeedsIt() {
         String last = disk.files(Store.logPath("tape")).getLast();
         damageBothTwins(own -> {
             own.cut(last, own.readAll(last).length - 7);
             own.delete("marks/tape/tail");
         });
-        Tape restarted = rig.tape("a", "tape");
-        rig.tape("b", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
+        rig.sessionStore("b", "tape");
         rig.runMillis(3000);
-        assertThat(restarted.status().wholeness()).isEqualTo(Wholeness.LOG_HOLE);
+        assertThat(restarted.status().wholeness()).isEqualTo(ReplicaIntegrity.LOG_HOLE);
 
-        stream.pin(Tape.CONSUMER, a.visible());
+        stream.pin(SessionStore.CONSUMER, a.visible());
         rig.await(() -> restarted.status().whole());
     }
 
     @Test
     void trimsByThePinOfAConsumerThatReachesOnlyItsTwin() {
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("tool"));
-        stream.pin(Tape.CONSUMER, 2000);
+        stream.pin(SessionStore.CONSUMER, 2000);
 
         rig.await(() -> a.status().start() > 0);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
@@ -167,7 +167,7 @@ class StoreTest {
     }
 
     @Test
-    void mendsAnOlderFileWithinSecondsOfItsDeletion() {
+    void repairsAnOlderFileWithinSecondsOfItsDeletion() {
         String segment = disk.files(Store.logPath("tape")).get(2);
         byte[] intact = disk.readAll(segment);
         disk.delete(segment);
@@ -204,8 +204,8 @@ class StoreTest {
     }
 
     @Test
-    void mendsTheHeaderOfALogThatHasNoEntry() {
-        Tape empty = rig.tape("c", "empty");
+    void repairsTheHeaderOfALogThatHasNoEntry() {
+        SessionStore empty = rig.sessionStore("c", "empty");
         rig.await(() -> empty.store().isWhole());
         SimDisk own = rig.world.host("c").disk();
         String segment = own.files(Store.logPath("empty")).getFirst();
@@ -221,7 +221,7 @@ class StoreTest {
     /** The first segment, two in a row, and the newest; in the preamble, the cursor and the copy of the chain. */
     @ParameterizedTest
     @ValueSource(ints = {1, 29, 62})
-    void mendsHeadersThatAreDamagedOnBothTwins(int offset) {
+    void repairsHeadersThatAreDamagedOnBothTwins(int offset) {
         for (String twin : List.of("a", "b")) {
             rig.world.host(twin).kill();
             SimDisk own = rig.world.host(twin).disk();
@@ -230,10 +230,10 @@ class StoreTest {
                     .forEach(segment -> own.flipBit(segment, offset, 0));
         }
 
-        List<Tape> restarted = List.of(rig.tape("a", "tape"), rig.tape("b", "tape"));
+        List<SessionStore> restarted = List.of(rig.sessionStore("a", "tape"), rig.sessionStore("b", "tape"));
 
         rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
-        assertThat(restarted).map(Tape::visible).containsOnly(a.visible());
+        assertThat(restarted).map(SessionStore::visible).containsOnly(a.visible());
     }
 
     /** Its upstream may have trimmed by a pin from before its disk was lost. */
@@ -252,7 +252,7 @@ class StoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aVoterHasItsLogBeforeItsStateEvenIfThatMustComeFromTheOlderSnapshot(boolean newestIsDamaged) {
-        Tape voter = rig.tape("c", Tape.VOTER);
+        SessionStore voter = rig.sessionStore("c", SessionStore.VOTER);
         for (int last = 100; last <= 300; last += 100) {
             int snapshots = voter.status().snapshots().size();
             long before = voter.store().newestSnapshotEnd();
@@ -268,11 +268,11 @@ class StoreTest {
                 .toList();
         SimDisk own = rig.world.host("c").disk();
         if (newestIsDamaged) {
-            String newest = own.files(Store.snapshotPath(Tape.VOTER)).getLast();
+            String newest = own.files(Store.snapshotPath(SessionStore.VOTER)).getLast();
             own.flipBit(newest, own.readAll(newest).length - 1, 0);
         }
 
-        Tape restarted = rig.tape("c", Tape.VOTER);
+        SessionStore restarted = rig.sessionStore("c", SessionStore.VOTER);
         rig.await(() -> restarted.openings.size() == 2);
         assertThat(restarted.openings)
                 .containsExactly(ends.getLast(), newestIsDamaged ? ends.getFirst() : ends.getLast());
@@ -288,7 +288,7 @@ class StoreTest {
     @MethodSource("diskOperations")
     void losingPowerWhileTakingATwinsSnapshotLeavesTheOldFilesOrTheNew(int operations) {
         long end = a.visible();
-        stream.pin(Tape.CONSUMER, 2000);
+        stream.pin(SessionStore.CONSUMER, 2000);
         rig.runMillis(500);
         rig.await(() -> {
             a.store().replaceWith(_ -> true);
@@ -300,19 +300,19 @@ class StoreTest {
         rig.world.host("a").cutPower();
         disk.disarm();
 
-        Tape restarted = rig.tape("a", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
         assertThat(restarted.store().needsSnapshot()).isFalse();
         assertThat(restarted.lostLog).isFalse();
         assertThat(restarted.visible()).isEqualTo(end);
     }
 
     @Test
-    void aDamagedFirstHeaderIsNotMendedWithEntriesThatTheTwinHasInTheWrongPlace() {
+    void aDamagedFirstHeaderIsNotRepairedWithEntriesThatTheTwinHasInTheWrongPlace() {
         long start = a.visible();
         Objects.requireNonNull(a.store().log()).sealBefore(start);
         a.record(rangeClosed(201, 400));
         b.record(rangeClosed(201, 400));
-        stream.pin(Tape.CONSUMER, start);
+        stream.pin(SessionStore.CONSUMER, start);
         rig.await(() -> a.status().start() == start);
         rig.runMillis(1000);
         assertThat(b.status().start()).isBetween(start - 512, start - 1);
@@ -332,7 +332,7 @@ class StoreTest {
         disk.zero(first, 0, Segments.HEADER_BYTES);
         byte[] headless = disk.readAll(first);
 
-        Tape restarted = rig.tape("a", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
         rig.runMillis(5000);
         assertThat(disk.readAll(first)).isEqualTo(headless);
         assertThat(restarted.status().whole()).isFalse();
@@ -344,12 +344,12 @@ class StoreTest {
 
     @Test
     void takesItsTwinsSnapshotWhenBothOfItsOwnAreDamagedAndItsLogIsTrimmed() {
-        stream.pin(Tape.CONSUMER, 2000);
+        stream.pin(SessionStore.CONSUMER, 2000);
         rig.runMillis(500);
         rig.world.host("a").kill();
         disk.files(Store.snapshotPath("tape")).forEach(snapshot -> disk.cut(snapshot, 25));
 
-        Tape restarted = rig.tape("a", "tape");
+        SessionStore restarted = rig.sessionStore("a", "tape");
         rig.await(() -> restarted.visible() == b.visible() && restarted.status().whole());
         assertThat(rig.world.rarePaths()).containsKey(RarePath.COPIED_FROM_PEER);
         assertThat(restarted.status().start()).isEqualTo(b.status().start());

@@ -8,20 +8,20 @@ import kestrel.log.Entry;
 import kestrel.log.Log;
 import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.protocol.Venue;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** A member's machine, and the place in the log that it has reached. A partner may be applying the entries after that. */
+/** A member's machine, and the place in the log that it has reached. An offload thread may be applying the entries after that. */
 final class AppliedState {
     private static final int PIECES_AHEAD = 2;
 
     final ReplicatedMachine machine;
     final Memory memory;
     final FeedbackCursors feedback;
-    private final Partner partner;
+    private final OffloadThread offloadThread;
     private final Entry entry = new Entry();
     private final ArrayDeque<Applier> running = new ArrayDeque<>();
     private final ArrayDeque<Applier> unused = new ArrayDeque<>();
@@ -32,8 +32,8 @@ final class AppliedState {
     private @Nullable Venue venue;
     private @Nullable Cursor handover;
 
-    AppliedState(Restored<ReplicatedMachine> restored, Partner partner) {
-        this.partner = partner;
+    AppliedState(Restored<ReplicatedMachine> restored, OffloadThread offloadThread) {
+        this.offloadThread = offloadThread;
         machine = restored.machine();
         memory = restored.memory();
         SnapshotHeader header = restored.header();
@@ -74,9 +74,9 @@ final class AppliedState {
         return handover;
     }
 
-    /** Notes what the partner has finished, and returns whether it could take more. */
+    /** Notes what the offload thread has finished, and returns whether it could take more. */
     boolean hasRoom() {
-        while (!running.isEmpty() && partner.hasEnded(running.getFirst().ticket)) {
+        while (!running.isEmpty() && offloadThread.hasEnded(running.getFirst().ticket)) {
             Applier done = running.removeFirst();
             reach(done.end, done.chain, done.stamp, done.epoch, done.venue);
             handover = done.handover;
@@ -102,10 +102,10 @@ final class AppliedState {
             unused.push(piece);
         } else {
             running.add(piece);
-            piece.ticket = partner.run(Partner.Task.BACKGROUND, piece);
+            piece.ticket = offloadThread.run(OffloadThread.Task.BACKGROUND, piece);
         }
         if (!read) {
-            partner.drain();
+            offloadThread.drain();
         }
         hasRoom();
         return read;
@@ -122,7 +122,7 @@ final class AppliedState {
 
     /** The caller has the machine to itself until it next applies. */
     Restored<ReplicatedMachine> capture() {
-        partner.drain();
+        offloadThread.drain();
         hasRoom();
         return new Restored<>(
                 machine, memory, new SnapshotHeader(new Cursor(position, chain), stamp, feedback.toList(), epoch));

@@ -11,7 +11,7 @@ import kestrel.state.ReplicatedMachine;
 public final class BatchReader implements ReplicatedMachine.Batch {
     static final int MAX_LANES = 4096;
 
-    /** Among the feedback cursors, after those of {@link Reliance}: the number of the history that the entry begins. */
+    /** Among the feedback cursors, after those of {@link PartitionDependencies}: the number of the history that the entry begins. */
     static final int HISTORY_SOURCE = MAX_LANES + 3;
 
     private final List<Decoder> slices = new ArrayList<>();
@@ -66,15 +66,15 @@ public final class BatchReader implements ReplicatedMachine.Batch {
             slice.wrap(payload.array(), payload.skip(length), length);
         }
         begunHistory = History.UNKNOWN;
-        reliesOnAll = Reliance.NONE;
-        reliesOnFirst = Reliance.NONE;
+        reliesOnAll = PartitionDependencies.NONE;
+        reliesOnFirst = PartitionDependencies.NONE;
         for (int left = payload.count(); left > 0; left--) {
             int source = payload.count();
             long value = payload.varint();
             int chain = payload.i32();
-            if (source == Reliance.ALL.source()) {
+            if (source == PartitionDependencies.ALL.source()) {
                 reliesOnAll = Math.max(reliesOnAll, value);
-            } else if (source == Reliance.FIRST.source()) {
+            } else if (source == PartitionDependencies.FIRST.source()) {
                 reliesOnFirst = Math.max(reliesOnFirst, value);
             } else if (source == HISTORY_SOURCE) {
                 begunHistory = value;
@@ -104,9 +104,9 @@ public final class BatchReader implements ReplicatedMachine.Batch {
         return slices.size();
     }
 
-    /** A stamp, or {@link Reliance#NONE}. */
-    public long relies(Reliance on) {
-        return on == Reliance.ALL ? reliesOnAll : reliesOnFirst;
+    /** A stamp, or {@link PartitionDependencies#NONE}. */
+    public long relies(PartitionDependencies on) {
+        return on == PartitionDependencies.ALL ? reliesOnAll : reliesOnFirst;
     }
 
     /** {@link History#UNKNOWN} for all but a restore's first entry in each log. Releases up to 0.4.0 did not say. */

@@ -11,7 +11,7 @@ import kestrel.protocol.SliceWriter;
  * <pre>
  * epoch | bytes between the leader's commit and this entry
  * count, then (lane, length) for each slice | the slices
- * count, then (source, bytes advanced, chain) for each feedback source that moved, and (source, stamp, 0) for each {@link Reliance}
+ * count, then (source, bytes advanced, chain) for each feedback source that moved, and (source, stamp, 0) for each {@link PartitionDependencies}
  * the machine's body
  * </pre>
  */

@@ -11,8 +11,8 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Venue;
 import kestrel.protocol.client.ReportCursor;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.replication.watch.HeapCensus;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.replication.watch.ClusterMemory;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -27,7 +27,7 @@ final class Decider implements LeaderContext {
     private static final Round.Input[] INPUTS = Round.Input.values();
 
     private final ReplicatedMachine machine;
-    private final HeapCensus heapCensus;
+    private final ClusterMemory heapCensus;
     private final boolean needsWitness;
     private final Consumer<Reason> denials;
     private final long diskBudgetBytes;
@@ -44,7 +44,7 @@ final class Decider implements LeaderContext {
     private final int lanes;
 
     private long receiptStamp;
-    private @Nullable WitnessErrand witnessErrand;
+    private @Nullable WitnessRequest witnessErrand;
     /** No batch before this has the latest answer to an absence. */
     private long backStamp;
 
@@ -54,7 +54,7 @@ final class Decider implements LeaderContext {
     Decider(
             int partition,
             AppliedState state,
-            HeapCensus heapCensus,
+            ClusterMemory heapCensus,
             boolean needsWitness,
             Consumer<Reason> denials,
             long diskBudgetBytes,
@@ -71,7 +71,7 @@ final class Decider implements LeaderContext {
         lanes = listing.lanes();
         batch = new BatchWriter(lanes + 1);
         if (first.receipt != null) {
-            Absences.clear(partition, SliceWriter.forOrderLog(batch.slice(lanes)));
+            AbsentPartitionTimers.clear(partition, SliceWriter.forOrderLog(batch.slice(lanes)));
         }
         results = new ReportCursor(listing.shards());
         for (int shard = 0; shard < listing.shards(); shard++) {
@@ -190,7 +190,8 @@ final class Decider implements LeaderContext {
     @Override
     public void guard(int owner, int timer, long account, long timeoutMillis) {
         if (round.receipt != null) {
-            Absences.guard(owner, timer, account, timeoutMillis, SliceWriter.forOrderLog(batch.slice(lanes)));
+            AbsentPartitionTimers.guard(
+                    owner, timer, account, timeoutMillis, SliceWriter.forOrderLog(batch.slice(lanes)));
         }
     }
 
@@ -230,7 +231,7 @@ final class Decider implements LeaderContext {
     }
 
     @Override
-    public void askWitness(WitnessErrand errand) {
+    public void askWitness(WitnessRequest errand) {
         witnessErrand = errand;
         sealRequested |= errand.append() != null;
     }
@@ -261,7 +262,7 @@ final class Decider implements LeaderContext {
                 laneStamp(backStamp) == NOT_ORDERED ? 0 : receipt.awayMillis().get(partition);
         if (millis > 0) {
             leadership.onAbsence(millis);
-            Absences.back(partition, millis, SliceWriter.forOrderLog(batch.slice(lanes)));
+            AbsentPartitionTimers.back(partition, millis, SliceWriter.forOrderLog(batch.slice(lanes)));
             backStamp = round.stampFloor + 1;
         }
     }

@@ -8,7 +8,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.SessionStoreCall;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -32,7 +32,7 @@ final class FairQueue {
         int weight;
         int origin;
         long serial;
-        Rations.Claim claim = Rations.Claim.ORDINARY;
+        LogQuota.Claim claim = LogQuota.Claim.ORDINARY;
 
         private Message(int capacity) {
             bytes = new byte[capacity];
@@ -124,11 +124,11 @@ final class FairQueue {
                 early.onRequest(run.request);
                 onlyCancels &= run.request.cancels();
             }
-            copy.claim = onlyCancels ? Rations.Claim.CANCELS : Rations.Claim.ORDINARY;
+            copy.claim = onlyCancels ? LogQuota.Claim.CANCELS : LogQuota.Claim.ORDINARY;
         } else {
             early.onCall(message);
-            boolean large = message.remaining() > LARGE_CALL_BYTES || TapeCall.Open.isNext(message);
-            copy.claim = large ? Rations.Claim.LARGE : Rations.Claim.ORDINARY;
+            boolean large = message.remaining() > LARGE_CALL_BYTES || SessionStoreCall.Open.isNext(message);
+            copy.claim = large ? LogQuota.Claim.LARGE : LogQuota.Claim.ORDINARY;
         }
         copy.weight = Math.max(copy.length, requests * LEAST_REQUEST_BYTES);
     }
@@ -168,7 +168,7 @@ final class FairQueue {
     }
 
     /** Of the next message of a connection that has some. */
-    Rations.Claim claimOf(long keyTag, long connection) {
+    LogQuota.Claim claimOf(long keyTag, long connection) {
         return all.parts.get(keyTag).parts.get(connection).messages.element().claim;
     }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import kestrel.log.Cursor;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.pipeline.stream.Upstream;
@@ -214,7 +214,7 @@ final class Feedback {
             for (Upstream stream : streams) {
                 passed = Math.max(passed, stream.watermark());
             }
-            sealing.rely(Reliance.ALL, passed);
+            sealing.rely(PartitionDependencies.ALL, passed);
         }
         unlogged = false;
     }
@@ -223,7 +223,7 @@ final class Feedback {
         if (nowNanos < tickAt || commitStamp < sampleStamp) {
             return;
         }
-        tickAt = nowNanos + Upkeep.TICK_NANOS;
+        tickAt = nowNanos + MaintenanceSchedule.TICK_NANOS;
         if (whole && !reducer.needsWholeEntries()) {
             rewire(wiring);
         }

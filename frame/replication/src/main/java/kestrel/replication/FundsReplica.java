@@ -36,9 +36,9 @@ import kestrel.replication.site.PromotionNotice;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
-import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.PinKeeper;
 import kestrel.replication.watch.StopLeases;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class FundsReplica extends Replica {
     private final @Nullable PromotionNotice promotionNotice;
 
     /** Null once the member takes part in its group. */
-    private @Nullable Newcomer newcomer;
+    private @Nullable NewPartitionMember newcomer;
 
     private @Nullable Sequencer sequencer;
     private @Nullable Venue consumersOf;
@@ -67,7 +67,7 @@ public final class FundsReplica extends Replica {
             Host host,
             Leaders leaders,
             Condition condition,
-            Fence fence,
+            SupersededGuard fence,
             SiteSpec site,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
@@ -84,7 +84,7 @@ public final class FundsReplica extends Replica {
         pins = new PinKeeper(group, () -> consumersOf = null);
         courier = new WitnessCourier(host.mesh(), site);
         planner = new VenuePlanner(group, census, relocations, new StopLeases(group), splitSteps);
-        newcomer = partition == 0 ? null : new Newcomer(group, leaders, store, splitSteps);
+        newcomer = partition == 0 ? null : new NewPartitionMember(group, leaders, store, splitSteps);
         drainEcho = new VenueEcho(partition, leaders);
         SiteSpec.Standby follower = partition == 0 ? site.standby() : null;
         promotionNotice = follower == null ? null : new PromotionNotice(group, follower);
@@ -199,7 +199,7 @@ public final class FundsReplica extends Replica {
     @Override
     public boolean mayTake(SnapshotHeader offered) {
         return super.mayTake(offered)
-                && Newcomer.belongsTo(
+                && NewPartitionMember.belongsTo(
                         group.partition,
                         leaders.venue(),
                         offered.stamp(),
@@ -310,8 +310,8 @@ public final class FundsReplica extends Replica {
 
     @Override
     boolean tryToJoin() {
-        Newcomer.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
-        if (outcome == Newcomer.Outcome.WAITS) {
+        NewPartitionMember.Outcome outcome = Objects.requireNonNull(newcomer).step(log, state);
+        if (outcome == NewPartitionMember.Outcome.WAITS) {
             return false;
         }
         newcomer = null;
@@ -319,7 +319,7 @@ public final class FundsReplica extends Replica {
         if (log != null) {
             consensus.open(log);
         }
-        if (outcome == Newcomer.Outcome.FOUNDS) {
+        if (outcome == NewPartitionMember.Outcome.FOUNDS) {
             consensus.found();
         }
         return true;

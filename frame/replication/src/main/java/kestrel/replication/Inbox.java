@@ -57,7 +57,7 @@ final class Inbox {
         return isRationed || bytes >= backlogBytes || behind.bytes() > 0;
     }
 
-    /** While {@link Rations} hold, every message waits by key. */
+    /** While {@link LogQuota} hold, every message waits by key. */
     void setRationed(boolean rationed) {
         isRationed = rationed;
     }
@@ -83,7 +83,7 @@ final class Inbox {
         return noteTaken(behind.takeOf(keyTag, connection));
     }
 
-    Rations.Claim claimOf(long keyTag, long connection) {
+    LogQuota.Claim claimOf(long keyTag, long connection) {
         return behind.claimOf(keyTag, connection);
     }
 

@@ -3,7 +3,7 @@ package kestrel.replication;
 import java.util.List;
 import java.util.function.Predicate;
 import kestrel.log.Cursor;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.stream.StreamSpec;
 import kestrel.pipeline.stream.Upstream;
 import kestrel.pipeline.stream.Upstreams;
@@ -18,7 +18,7 @@ public final class Learner {
     private static final long PACE_NANOS = 2_000_000;
 
     /** Well within the head start of a new partition, at any rate of trading. */
-    private static final long KEEPS_UP_WITHIN_NANOS = 2 * Upkeep.TICK_NANOS;
+    private static final long KEEPS_UP_WITHIN_NANOS = 2 * MaintenanceSchedule.TICK_NANOS;
 
     private static final long MOST_UNAPPLIED_BYTES = 8 << 20;
 

@@ -3,7 +3,7 @@ package kestrel.replication;
 import java.util.function.Supplier;
 import kestrel.pipeline.Store;
 import kestrel.platform.Agent;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.replication.consensus.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +12,14 @@ final class LogPlayer {
     private static final long GAP_NANOS = 4_000_000;
 
     private final Store<?> store;
-    private final Partner partner;
+    private final OffloadThread offloadThread;
     private final Supplier<@Nullable AppliedState> current;
     private long dueAt;
 
     /** @param current the member's state, which is null while it is being loaded */
-    LogPlayer(Store<?> store, Partner partner, Supplier<@Nullable AppliedState> current) {
+    LogPlayer(Store<?> store, OffloadThread offloadThread, Supplier<@Nullable AppliedState> current) {
         this.store = store;
-        this.partner = partner;
+        this.offloadThread = offloadThread;
         this.current = current;
     }
 
@@ -31,13 +31,13 @@ final class LogPlayer {
         }
         long limit = leading ? log.log.end() : log.commit();
         if (!state.hasRoom() || state.givenUpTo() >= limit) {
-            // The partner's end brings a turn, and a new leader needs one more to start sequencing.
+            // The offload thread's end brings a turn, and a new leader needs one more to start sequencing.
             return leading && state.position() == limit ? nowNanos : Agent.IDLE;
         }
         long behind = limit - state.givenUpTo();
         int bytes = Backlog.applyBytes(behind);
-        if (partner.hasThread()) {
-            // Nothing waits behind the partner, and large pieces cost less.
+        if (offloadThread.hasThread()) {
+            // Nothing waits behind the offload thread, and large pieces cost less.
             if (!leading && behind < Backlog.LARGE_BYTES && nowNanos < dueAt) {
                 return dueAt;
             }

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import kestrel.log.Block;
 import kestrel.log.Log;
 import kestrel.log.Restored;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Split;
@@ -28,7 +28,7 @@ public final class OfflineLog {
     /** Replays the log from a snapshot. */
     public OfflineLog(Log log, Restored<ReplicatedMachine> snapshot) {
         this.log = log;
-        state = new AppliedState(snapshot, Partner.NONE);
+        state = new AppliedState(snapshot, OffloadThread.NONE);
         catchUp();
     }
 
@@ -67,7 +67,7 @@ public final class OfflineLog {
     public void beginPartition(int partition) {
         log.append(
                 Split.firstStamp(state.stamp(), partition, state.handover() == null),
-                Newcomer.firstEntry(state.capture().header().epoch()));
+                NewPartitionMember.firstEntry(state.capture().header().epoch()));
     }
 
     /** As {@link #beginHistory}, for an order log. Its members then order the batches that it lacks. */

@@ -2,7 +2,7 @@ package kestrel.replication;
 
 import java.util.HashSet;
 import java.util.Set;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
@@ -40,7 +40,7 @@ final class OrderFounding {
             return true;
         }
         if (nowNanos >= askAt) {
-            askAt = Upkeep.nextTick(nowNanos);
+            askAt = MaintenanceSchedule.nextTick(nowNanos);
             leaders.links().stream()
                     .filter(link -> leaders.partitionOf(link) != ClusterSpec.ORDER)
                     .filter(asked::add)

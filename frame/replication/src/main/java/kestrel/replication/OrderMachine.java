@@ -18,13 +18,13 @@ import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the order log knows of its <em>sources</em>, the partitions: the stamp of each one's last batch, and its {@link Absences}. The frame keeps their
+ * What the order log knows of its <em>sources</em>, the partitions: the stamp of each one's last batch, and its {@link AbsentPartitionTimers}. The frame keeps their
  * cursors, as it does a partition's feedback.
  */
 public final class OrderMachine implements ReplicatedMachine {
     static final long FIRST_STAMP = Stamp.next(0, 0, 0);
 
-    final Absences absences = new Absences();
+    final AbsentPartitionTimers absences = new AbsentPartitionTimers();
     private final List<Long> lastStamps = new ArrayList<>();
     /** Of the last restore's first entry. */
     private long historyStamp;

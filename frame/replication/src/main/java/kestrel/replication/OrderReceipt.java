@@ -10,7 +10,7 @@ import kestrel.protocol.Stamp;
  *
  * @param stamp at or after that of its entry for each of these batches
  * @param batchStamps by partition, of the last batch that it had ordered
- * @param awayMillis by partition, see {@link Absences#awayMillis}
+ * @param awayMillis by partition, see {@link AbsentPartitionTimers#awayMillis}
  */
 public record OrderReceipt(long stamp, List<Long> batchStamps, List<Long> awayMillis) {
     static final OrderReceipt NONE = new OrderReceipt(0, List.of(), List.of());

@@ -21,8 +21,8 @@ import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.SiteSpec;
-import kestrel.replication.watch.Fence;
 import kestrel.replication.watch.PinKeeper;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,8 @@ public final class OrderReplica extends Replica {
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
 
-    public OrderReplica(Host host, Leaders leaders, Condition condition, Fence fence, SiteSpec site, Archive archive) {
+    public OrderReplica(
+            Host host, Leaders leaders, Condition condition, SupersededGuard fence, SiteSpec site, Archive archive) {
         super(host, leaders, condition, fence, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
         founding = new OrderFounding(group, leaders);
         pins = new PinKeeper(group, () -> archiveScope = null);
@@ -61,7 +62,7 @@ public final class OrderReplica extends Replica {
     boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
         AppliedState applied = orderer == null ? stateToLeadFrom(led) : null;
         if (applied != null && wiring != null) {
-            orderer = new Orderer(group, leader, led, applied, wiring, askers, new Silences(leaders, triage));
+            orderer = new Orderer(group, leader, led, applied, wiring, askers, new OverdueBatches(leaders, triage));
         }
         return orderer != null && orderer.step(nowNanos);
     }

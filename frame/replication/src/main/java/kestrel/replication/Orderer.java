@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ServiceNames;
@@ -36,7 +36,7 @@ final class Orderer {
 
     private static final int STRANDED_PER_ENTRY = 4096;
     /** No more of a pause of this process counts as a partition's silence. */
-    private static final long LONGEST_TURN_NANOS = 4 * Upkeep.TICK_NANOS;
+    private static final long LONGEST_TURN_NANOS = 4 * MaintenanceSchedule.TICK_NANOS;
 
     /** A new leader waits this long for the next of the batches that a partition committed while nobody led. */
     private static final long BACKLOG_PATIENCE_NANOS = 100_000_000;
@@ -57,7 +57,7 @@ final class Orderer {
     private final OrderMachine machine;
     private final Map<Integer, Asker> askers;
     private final List<Upstream> sources = new ArrayList<>();
-    private final Silences silences;
+    private final OverdueBatches silences;
     private final BatchWriter entry;
     private final Encoder absenceRecords = new Encoder();
     private final BatchReader batch = new BatchReader();
@@ -93,7 +93,7 @@ final class Orderer {
             AppliedState state,
             Wiring wiring,
             Map<Integer, Asker> askers,
-            Silences silences) {
+            OverdueBatches silences) {
         this.silences = silences;
         steppedAt = group.host.platform().nanos();
         this.group = group;
@@ -221,8 +221,8 @@ final class Orderer {
 
     /** Otherwise a shard could get an order ahead of its pair's listing. */
     private boolean hasItsVenue(int source) {
-        long relied = peek(source).relies(Reliance.FIRST);
-        return relied == Reliance.NONE || machine.hasOrdered(relied);
+        long relied = peek(source).relies(PartitionDependencies.FIRST);
+        return relied == PartitionDependencies.NONE || machine.hasOrdered(relied);
     }
 
     private BatchReader peek(int source) {
@@ -239,7 +239,7 @@ final class Orderer {
         // The old venue may have matched a kept batch behind others that are lost, so here it would make other trades.
         boolean late = machine.precedesHistory(sources.get(source).stamp())
                 || (machine.absences.awayMillis(source) > 0
-                        && Stamp.micros(log.lastStamp()) - micros > 1000 * Silences.AWAY_MILLIS);
+                        && Stamp.micros(log.lastStamp()) - micros > 1000 * OverdueBatches.AWAY_MILLIS);
         int lanes = wiring.venue().listing().lanes();
         BatchReader next = peek(source);
         boolean hasWork = false;
@@ -268,7 +268,7 @@ final class Orderer {
     private boolean isAbsenceDue(int source) {
         long millis = silences.millis(source, awakeNanos);
         long logged = machine.absences.awayMillis(source);
-        if (millis < Math.max(Silences.AWAY_MILLIS, logged + STRANDING_GAP_MILLIS)
+        if (millis < Math.max(OverdueBatches.AWAY_MILLIS, logged + STRANDING_GAP_MILLIS)
                 || (sources.get(source).hasNext() && hasItsVenue(source))) {
             return false;
         }
@@ -292,7 +292,7 @@ final class Orderer {
             new SliceWriter(entry.slice(shard)).resume();
         }
         relieved.set(absent);
-        Absences.away(absent, millis, absenceRecords);
+        AbsentPartitionTimers.away(absent, millis, absenceRecords);
         append(micros, present);
         group.note("funds partition " + absent + " has been away for " + millis
                 + " ms; the others trade on, and the timers of " + accounts.size()

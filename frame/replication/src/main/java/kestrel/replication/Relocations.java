@@ -7,10 +7,10 @@ import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MemberAddresses;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
-import kestrel.pipeline.mesh.Whereabouts;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -20,7 +20,7 @@ import kestrel.protocol.operate.Enrol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a member's {@link Whereabouts} on its disk, and tells them to whoever it meets. If one survivor of a replacement forgot
+ * Keeps a member's {@link MemberAddresses} on its disk, and tells them to whoever it meets. If one survivor of a replacement forgot
  * it, that one could make a majority with the old machine, and the other with the new.
  */
 public final class Relocations {
@@ -59,9 +59,9 @@ public final class Relocations {
     }
 
     /** What the member with this data folder knew when it last ran. */
-    public static Whereabouts read(Folder data) {
+    public static MemberAddresses read(Folder data) {
         Decoder file = RecordFile.read(data, FILE);
-        return file == null ? Whereabouts.NONE : Whereabouts.read(file);
+        return file == null ? MemberAddresses.NONE : MemberAddresses.read(file);
     }
 
     /** Another member may have passed it on, and a leader logged it, before it was given here. */
@@ -75,7 +75,7 @@ public final class Relocations {
     }
 
     private boolean hasNews() {
-        return !mesh.whereabouts().placesAllAs(Whereabouts.NONE);
+        return !mesh.whereabouts().placesAllAs(MemberAddresses.NONE);
     }
 
     private void tell(Link link) {

@@ -21,7 +21,7 @@ import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.pipeline.stream.Source;
 import kestrel.platform.Agent;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -38,18 +38,18 @@ import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.StandbyMember;
-import kestrel.replication.watch.Census;
+import kestrel.replication.watch.ClusterHealth;
 import kestrel.replication.watch.DeathWatch;
-import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.FailureDetector;
 import kestrel.replication.watch.MemberReplacement;
-import kestrel.replication.watch.Triage;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One of the three members of a replicated log: the frame's {@link Store} under consensus, with the hand-over, the fence and the
- * watch for sick machines. A subclass says what the leader appends.
+ * watch for degraded machines. A subclass says what the leader appends.
  */
 public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> {
     private static final int SPARE_SEGMENTS = 4;
@@ -64,14 +64,14 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     final Store<ReplicatedMachine> store;
     final Consensus consensus;
     private final Condition condition;
-    private final Fence fence;
+    private final SupersededGuard fence;
     final SiteSpec site;
     final SiteLease lease;
     final SitePlanner sitePlanner;
     private final Function<Memory, ReplicatedMachine> machines;
-    final Census census;
+    final ClusterHealth census;
     final Announcer announcer;
-    final Triage triage;
+    final FailureDetector triage;
     private final MemberReplacement replacement;
     private final DeathWatch deathWatch;
     final Relocations relocations;
@@ -98,7 +98,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             Host host,
             Leaders leaders,
             Condition condition,
-            Fence fence,
+            SupersededGuard fence,
             SiteSpec site,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
@@ -110,7 +110,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         this.machines = machines;
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
-        census = new Census(host, leaders);
+        census = new ClusterHealth(host, leaders);
         announcer = new Announcer(host.mesh(), leaders);
 
         Tuning tuning = host.tuning();
@@ -122,7 +122,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
-        triage = new Triage(group, leaders, consensus, condition);
+        triage = new FailureDetector(group, leaders, consensus, condition);
         sitePlanner = new SitePlanner(group, lease, triage::lacksGroup);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
@@ -141,7 +141,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
             }
         });
         replacement = new MemberReplacement(group, leaders, census);
-        player = new LogPlayer(store, group.partner, () -> state);
+        player = new LogPlayer(store, group.offloadThread, () -> state);
         deathWatch = new DeathWatch(group, member -> {
             announcer.tellOfEnding(member);
             host.mesh().hangUpOn(member);
@@ -177,8 +177,8 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     /** Runs the machine. */
-    public Partner partner() {
-        return group.partner;
+    public OffloadThread offloadThread() {
+        return group.offloadThread;
     }
 
     /** Whether it has been elected, and decides what the log holds. */
@@ -447,7 +447,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public void onLoaded(Restored<ReplicatedMachine> restored) {
-        state = new AppliedState(restored, group.partner);
+        state = new AppliedState(restored, group.offloadThread);
     }
 
     @Override
@@ -470,7 +470,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean isAtRest() {
-        return group.partner.isIdle();
+        return group.offloadThread.isIdle();
     }
 
     @Override
@@ -585,7 +585,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** The store then cancels its snapshot, which changes the machine's memory. */
     private void dropState() {
-        group.partner.drain();
+        group.offloadThread.drain();
         state = null;
     }
 }

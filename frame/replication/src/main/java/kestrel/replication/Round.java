@@ -6,7 +6,7 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Venue;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 import kestrel.state.Heaps;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ final class Round {
     @Nullable
     Reason pressure;
 
-    WitnessErrand.@Nullable Report witnessReport;
+    WitnessRequest.@Nullable Report witnessReport;
 
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
@@ -75,7 +75,7 @@ final class Round {
     boolean leftWork;
 
     @Nullable
-    WitnessErrand witnessErrand;
+    WitnessRequest witnessErrand;
 
     boolean awaitsFeedback;
 
@@ -125,7 +125,7 @@ final class Round {
         inputs.code(Input.CURSOR).varint(source).varint(advance).i32(chain);
     }
 
-    void rely(Reliance on, long upToStamp) {
+    void rely(PartitionDependencies on, long upToStamp) {
         cursor(on.source(), upToStamp, 0);
     }
 

@@ -10,8 +10,8 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Agent;
-import kestrel.platform.Partner;
-import kestrel.platform.Partner.Task;
+import kestrel.platform.OffloadThread;
+import kestrel.platform.OffloadThread.Task;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
@@ -21,7 +21,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.payout.WitnessCourier;
-import kestrel.replication.watch.Census;
+import kestrel.replication.watch.ClusterHealth;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ final class Sequencer {
 
     private static final int LARGE_ROUND_BYTES = 2048;
 
-    /** The most portions that a serving of {@link Rations} decides. Each is of one connection, which is then charged. */
+    /** The most portions that a serving of {@link LogQuota} decides. Each is of one connection, which is then charged. */
     private static final int SERVING_PORTIONS = 512;
 
     private static final int PORTION_BYTES = 4096;
@@ -54,8 +54,8 @@ final class Sequencer {
     private final Leader leader;
     private final ReplicatedLog log;
     private final AppliedState state;
-    private final Partner partner;
-    private final Census census;
+    private final OffloadThread offloadThread;
+    private final ClusterHealth census;
     private final WitnessCourier courier;
     private final Leaders leaders;
     private final VenueClock clock;
@@ -71,9 +71,9 @@ final class Sequencer {
     /** Null while the lanes read this log themselves. */
     private final @Nullable Cursor handover;
 
-    private final Thrift thrift;
+    private final BatchPacer thrift;
     private final VenueEcho echo;
-    private final Rations rations = new Rations();
+    private final LogQuota rations = new LogQuota();
     private final long gapNanos;
 
     private final ArrayDeque<Round> running = new ArrayDeque<>();
@@ -114,7 +114,7 @@ final class Sequencer {
             Leader leader,
             ReplicatedLog log,
             AppliedState state,
-            Census census,
+            ClusterHealth census,
             WitnessCourier courier,
             OrderWatch orderWatch,
             Leaders leaders,
@@ -127,13 +127,13 @@ final class Sequencer {
         this.courier = courier;
         this.leaders = leaders;
         this.clock = clock;
-        partner = group.partner;
+        offloadThread = group.offloadThread;
         this.orderWatch = orderWatch;
         orderWatch.askAfresh();
         handover = state.handover();
         decidedVenue = Objects.requireNonNull(state.venue());
         wiring = new Wiring(group.host.mesh().spec(), decidedVenue);
-        thrift = new Thrift(log.log.end(), group.host.platform().nanos());
+        thrift = new BatchPacer(log.log.end(), group.host.platform().nanos());
         echo = new VenueEcho(group.partition, leaders);
         gapNanos = group.host.tuning().nanos(Setting.BATCH_GAP_US);
         inbox = new Inbox(group.host.tuning().get(Setting.CANCEL_BACKLOG_BYTES));
@@ -205,10 +205,10 @@ final class Sequencer {
     void configure(Venue venue) {
         finishAllRounds();
         if (group.partition > 0) {
-            filling.rely(Reliance.FIRST, leaders.venueStamp());
+            filling.rely(PartitionDependencies.FIRST, leaders.venueStamp());
         } else if (decidedVenue.placement().pendingSplit() != null) {
             // A split goes by what the other partitions have just reported.
-            filling.rely(Reliance.ALL, Stamp.next(Math.max(floor, lastStamp), clock.micros(), 0));
+            filling.rely(PartitionDependencies.ALL, Stamp.next(Math.max(floor, lastStamp), clock.micros(), 0));
         }
         decider.configure(venue, describe(filling));
         awaited = true;
@@ -222,7 +222,7 @@ final class Sequencer {
                 log.commit() <= lossProvedAfter,
                 "a consumer has more of the funds log than its leader; acknowledged requests have been lost");
         finishRounds();
-        if (partner.hasThread() && !inbox.isEmpty()) {
+        if (offloadThread.hasThread() && !inbox.isEmpty()) {
             // The machine then works while this thread sends. Feedback alone can wait until it has.
             feedMachine(nowNanos);
         }
@@ -240,10 +240,11 @@ final class Sequencer {
 
     /** The rest of a turn. */
     long work(long nowNanos) {
-        // A short log is not what fills the disk, and rations would keep sessions from letting go of their tapes.
+        // A short log is not what fills the disk, and rations would keep sessions from letting go of their session
+        // stores.
         isRationed = group.host.roomForRefusals() != DiskUse.AMPLE
                 && log.log.end() - log.log.start() >= group.host.diskBytes() / 4;
-        rationsLingerUntil = isRationed ? nowNanos + Rations.LONGEST_GAP_NANOS : rationsLingerUntil;
+        rationsLingerUntil = isRationed ? nowNanos + LogQuota.LONGEST_GAP_NANOS : rationsLingerUntil;
         holdsTimers = nowNanos < rationsLingerUntil;
         inbox.setRationed(isRationed);
         long holdsDue = inbox.tend(nowNanos, holdKey, holdConnection);
@@ -445,7 +446,7 @@ final class Sequencer {
         if (round.task == null) {
             round.task = () -> decider.run(round);
         }
-        round.ticket = partner.run(kind, round.task);
+        round.ticket = offloadThread.run(kind, round.task);
         finishRounds();
     }
 
@@ -473,12 +474,12 @@ final class Sequencer {
     }
 
     private void finishAllRounds() {
-        partner.drain();
+        offloadThread.drain();
         finishRounds();
     }
 
     private void finishRounds() {
-        while (!running.isEmpty() && partner.hasEnded(running.getFirst().ticket)) {
+        while (!running.isEmpty() && offloadThread.hasEnded(running.getFirst().ticket)) {
             Round round = running.removeFirst();
             decidedVenue = Objects.requireNonNull(round.venue);
             if (round.stamp != Round.NO_SEAL) {

@@ -6,7 +6,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.watch.BackupNotes;
-import kestrel.replication.watch.Census;
+import kestrel.replication.watch.ClusterHealth;
 import kestrel.replication.watch.Isolation;
 import kestrel.replication.watch.StopLeases;
 import kestrel.replication.watch.TwinReplacement;
@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The changes that the first partition's leader makes to the venue by itself, one at a time and the most urgent first. */
 record VenuePlanner(
         Group group,
-        Census census,
+        ClusterHealth census,
         Relocations relocations,
         StopLeases stopLeases,
         SplitSteps splitSteps,
         BackupNotes backups) {
-    VenuePlanner(Group group, Census census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
+    VenuePlanner(
+            Group group, ClusterHealth census, Relocations relocations, StopLeases stopLeases, SplitSteps splitSteps) {
         this(group, census, relocations, stopLeases, splitSteps, new BackupNotes(group));
     }
 

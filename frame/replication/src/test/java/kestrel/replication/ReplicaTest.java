@@ -11,7 +11,7 @@ import kestrel.pipeline.Host;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
@@ -20,7 +20,7 @@ import kestrel.protocol.Placement;
 import kestrel.protocol.Venue;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
-import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.simworld.SimDisk;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.LeaderContext;
@@ -29,7 +29,7 @@ import kestrel.state.ReplicatedMachine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A member alone with a short log. Only some simulated processes have a partner, so each story is told several times. */
+/** A member alone with a short log. Only some simulated processes have an offload thread, so each story is told several times. */
 class ReplicaTest {
     private static final int LIVES = 8;
     private static final int COMMITS = 5;
@@ -88,11 +88,11 @@ class ReplicaTest {
     }
 
     @Test
-    void itWaitsForItsPartnerBeforeItsFilesAreReplaced() {
+    void itWaitsForItsOffloadThreadBeforeItsFilesAreReplaced() {
         for (int life = 0; life < LIVES; life++) {
             Replica replica = restart();
             List<String> order = new ArrayList<>();
-            var _ = replica.partner().run(Partner.Task.BACKGROUND, () -> order.add("applied"));
+            var _ = replica.offloadThread().run(OffloadThread.Task.BACKGROUND, () -> order.add("applied"));
 
             replica.onClosing();
 
@@ -110,7 +110,7 @@ class ReplicaTest {
             leaders.onVenue(
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
-            Fence fence = new Fence(host, disk, History.UNKNOWN, ArchiveMark.NONE);
+            SupersededGuard fence = new SupersededGuard(host, disk, History.UNKNOWN, ArchiveMark.NONE);
             Replica replica = new FundsReplica(
                     host, leaders, new Condition(mesh, leaders), fence, SiteSpec.SOLE, 0, _ -> new Counter(), archive);
 

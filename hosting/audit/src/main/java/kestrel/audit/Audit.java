@@ -147,10 +147,10 @@ public final class Audit {
 
     /** Returns whether any was new. */
     private boolean verifyCopies() {
-        List<Survey.Copy> copies = cut.survey().allCopies().stream()
+        List<ClusterSurvey.Copy> copies = cut.survey().allCopies().stream()
                 .filter(copy -> !verified.contains(copy.name()))
                 .toList();
-        for (Survey.Copy copy : copies) {
+        for (ClusterSurvey.Copy copy : copies) {
             var _ = start(copy.name(), () -> verify(copy));
         }
         awaitStarted("files verified");
@@ -209,7 +209,7 @@ public final class Audit {
         }
     }
 
-    private Survey.Copy verify(Survey.Copy copy) {
+    private ClusterSurvey.Copy verify(ClusterSurvey.Copy copy) {
         Damage damage = damageOf(copy);
         verified.add(copy.name());
         if (!damage.files().isEmpty()) {
@@ -223,8 +223,8 @@ public final class Audit {
     }
 
     /** Damage to its files ends the wait, since a copy that has dropped a damaged snapshot would not tell of it again. */
-    private Damage damageOf(Survey.Copy copy) {
-        Patience patience = new Patience(Patience.RECOVERY);
+    private Damage damageOf(ClusterSurvey.Copy copy) {
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         Damage damage;
         do {
             damage = cut.evidence().verify(copy);

@@ -12,16 +12,16 @@ import kestrel.pipeline.stream.StreamSpec;
  *
  * @param survey taken no later than the stamp was chosen
  */
-record Cut(Evidence evidence, Survey survey, long stamp) {
+record Cut(Evidence evidence, ClusterSurvey survey, long stamp) {
     /** After all that clients have been told by now, which settlement may not have reached. */
     static Cut now(Evidence evidence) {
-        Survey survey = evidence.currentSurvey();
+        ClusterSurvey survey = evidence.currentSurvey();
         return new Cut(evidence, survey, survey.inputStamp());
     }
 
     /** As {@link #now}, after giving a service that is starting some time to answer. */
     static Cut served(Evidence evidence, String service) {
-        Patience patience = new Patience(Patience.RECOVERY);
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         Cut cut;
         do {
             cut = now(evidence);
@@ -33,8 +33,8 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
     static Cut settled(Evidence evidence) {
         long target = now(evidence).survey.committedStamp();
         Progress progress = new Progress("waiting for settlement", 0);
-        Patience patience = new Patience(Patience.RECOVERY);
-        Patience forLinks = new Patience(RemoteCluster.CONNECT_TIME);
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
+        ProgressTimeout forLinks = new ProgressTimeout(RemoteCluster.CONNECT_TIME);
         while (true) {
             Cut cut = now(evidence);
             Optional<String> laggard = cut.survey.laggard(target);
@@ -46,7 +46,7 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
                 }
                 continue;
             }
-            forLinks = new Patience(RemoteCluster.CONNECT_TIME);
+            forLinks = new ProgressTimeout(RemoteCluster.CONNECT_TIME);
             progress.update(laggard.get());
             if (!patience.waitMore(cut.survey.progressTowards(target))) {
                 throw new CommandException("the cluster does not settle: " + laggard.get());
@@ -58,8 +58,8 @@ record Cut(Evidence evidence, Survey survey, long stamp) {
         return new Cut(evidence, survey, earlierStamp);
     }
 
-    List<Survey.Copy> copies(String service) {
-        List<Survey.Copy> copies = survey.copies(service);
+    List<ClusterSurvey.Copy> copies(String service) {
+        List<ClusterSurvey.Copy> copies = survey.copies(service);
         if (copies.isEmpty()) {
             throw new CommandException("no process that runs " + service + " answers; see kestrel status");
         }

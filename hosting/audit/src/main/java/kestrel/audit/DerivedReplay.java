@@ -41,7 +41,7 @@ final class DerivedReplay {
                 (header, input) -> wiring.inputCursor(index, header, input),
                 factory)) {
             for (int source = 0; source < streams.size(); source++) {
-                List<Survey.Copy> copies = new ArrayList<>(cut.copies(upstream.get(source)));
+                List<ClusterSurvey.Copy> copies = new ArrayList<>(cut.copies(upstream.get(source)));
                 // Spreads the lanes' reads over the funds members.
                 Collections.rotate(copies, index);
                 Cursor from = wiring.inputCursor(index, replay.state.header(), source);

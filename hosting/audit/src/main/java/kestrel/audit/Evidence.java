@@ -14,20 +14,20 @@ import kestrel.state.StateMachine;
  */
 interface Evidence {
     /** Asks every process that can be reached. */
-    Survey survey();
+    ClusterSurvey survey();
 
     /** The first survey in which every funds partition has committed all that any client had been told before the call. */
-    Survey currentSurvey();
+    ClusterSurvey currentSurvey();
 
     /** Has a copy check its own files and its archive. */
-    Damage verify(Survey.Copy copy);
+    Damage verify(ClusterSurvey.Copy copy);
 
-    <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory);
+    <M extends StateMachine> Restored<M> load(ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory);
 
     /**
      * Reads from whichever of the copies has the entries.
      *
      * @param lane the slice of a funds log, or {@code StreamSpec.WHOLE}
      */
-    Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp);
+    Entries read(List<ClusterSurvey.Copy> copies, int lane, Cursor from, long throughStamp);
 }

@@ -90,7 +90,8 @@ public final class History implements AutoCloseable {
         Wiring wiring = venue.isPresent() ? new Wiring(spec, venue.get()) : now(Accounts.none()).wiring;
         int ledger = wiring.venue().placement().settlementIndex();
         return confirmed(
-                page(wiring.service(ledger), wiring.twins(ledger), 0, search, Patience.RECOVERY), wiring.venue());
+                page(wiring.service(ledger), wiring.twins(ledger), 0, search, ProgressTimeout.RECOVERY),
+                wiring.venue());
     }
 
     @Override
@@ -106,7 +107,7 @@ public final class History implements AutoCloseable {
     /** It waits for as long as the log keeps moving. */
     private Page page(String service, List<String> copies, long throughStamp, Search search, Duration limit) {
         Encoder question = Historian.question(service, throughStamp, search);
-        Patience patience = new Patience(limit);
+        ProgressTimeout patience = new ProgressTimeout(limit);
         for (long watermark = 0; ; LockSupport.parkNanos(RETRY_NANOS)) {
             if (throughStamp > 0) {
                 loop.post(() -> inspector.demand(throughStamp));
@@ -240,7 +241,7 @@ public final class History implements AutoCloseable {
         }
 
         private Page page(String service, List<String> copies, Search search) {
-            return page(service, copies, search, Patience.RECOVERY);
+            return page(service, copies, search, ProgressTimeout.RECOVERY);
         }
 
         private Page page(String service, List<String> copies, Search search, Duration limit) {

@@ -73,7 +73,7 @@ final class OrderReplay implements AutoCloseable {
                 >= keptFrom.computeIfAbsent(
                         source,
                         _ -> cut.copies(ServiceNames.funds(source)).stream()
-                                .map(Survey.Copy::status)
+                                .map(ClusterSurvey.Copy::status)
                                 .mapToLong(copy -> reach == Replay.Reach.OLDEST
                                                 || copy.snapshots().isEmpty()
                                         ? copy.start()

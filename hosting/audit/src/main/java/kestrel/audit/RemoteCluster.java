@@ -70,7 +70,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
 
     /** Returns once each of these processes has been reached, or has had its time to answer. */
     public void reach(Predicate<ProcessSpec> wanted) {
-        Patience patience = new Patience(CONNECT_TIME);
+        ProgressTimeout patience = new ProgressTimeout(CONNECT_TIME);
         List<String> unreached;
         do {
             unreached = loop.call(() -> processes(wanted).stream()
@@ -80,7 +80,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     @Override
-    public Survey survey() {
+    public ClusterSurvey survey() {
         Map<String, CompletableFuture<Optional<ProcessStatus>>> answers = new HashMap<>();
         for (String process : loop.call(() -> processes(RemoteCluster::holdsLogs))) {
             answers.put(process, ask(answer -> inspector.status(process, s -> answer.accept(Optional.ofNullable(s)))));
@@ -92,27 +92,27 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
             throw new CommandException(
                     refusal.isEmpty() ? "no process of the cluster answers; start it with kestrel up" : refusal);
         }
-        return new Survey(new Wiring(spec, awaitVenue()), statuses);
+        return new ClusterSurvey(new Wiring(spec, awaitVenue()), statuses);
     }
 
     @Override
-    public Survey currentSurvey() {
-        return currentSurvey(_ -> true, Survey::committedStamp);
+    public ClusterSurvey currentSurvey() {
+        return currentSurvey(_ -> true, ClusterSurvey::committedStamp);
     }
 
     /** The same for some of the {@link Wiring#groups}, while the others are away. */
-    public Survey currentSurvey(List<Integer> groups) {
+    public ClusterSurvey currentSurvey(List<Integer> groups) {
         return currentSurvey(groups::contains, survey -> survey.committedStamp(groups));
     }
 
-    private Survey currentSurvey(IntPredicate needed, ToLongFunction<Survey> committed) {
+    private ClusterSurvey currentSurvey(IntPredicate needed, ToLongFunction<ClusterSurvey> committed) {
         // Fails at once if nothing runs.
         var _ = survey();
         long told = ToldStamp.await(loop, inspector, needed);
-        Patience patience = new Patience(Patience.RECOVERY);
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         do {
             loop.post(() -> inspector.demand(told));
-            Survey survey = survey();
+            ClusterSurvey survey = survey();
             if (committed.applyAsLong(survey) >= told) {
                 return survey;
             }
@@ -135,7 +135,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     @Override
-    public Damage verify(Survey.Copy copy) {
+    public Damage verify(ClusterSurvey.Copy copy) {
         Damage damage = loop.await(
                 ask(answer -> inspector.verify(copy.process(), copy.status().service(), answer)));
         if (damage.files().equals(Damage.UNREACHABLE)) {
@@ -145,7 +145,8 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     @Override
-    public <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory) {
+    public <M extends StateMachine> Restored<M> load(
+            ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory) {
         Path scratch = newScratchFolder();
         try {
             Folder folder = new Folder(new FolderDisk(scratch), "", spec.id());
@@ -158,9 +159,9 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     @Override
-    public Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp) {
+    public Entries read(List<ClusterSurvey.Copy> copies, int lane, Cursor from, long throughStamp) {
         String service = copies.getFirst().status().service();
-        List<String> holders = copies.stream().map(Survey.Copy::process).toList();
+        List<String> holders = copies.stream().map(ClusterSurvey.Copy::process).toList();
         Upstream stream =
                 loop.call(() -> inspector.open(new StreamSpec(service, lane, 0, StreamSpec.TIP_NANOS), holders, from));
         return new RemoteEntries(loop, stream, copies, throughStamp, hungry::add);
@@ -187,7 +188,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     /** Copies a snapshot to a file, and checks it. */
-    public void fetch(Survey.Copy copy, long snapshot, Folder folder, String path) {
+    public void fetch(ClusterSurvey.Copy copy, long snapshot, Folder folder, String path) {
         CompletableFuture<Boolean> fetched = ask(answer ->
                 inspector.fetchSnapshot(copy.process(), copy.status().service(), snapshot, folder, path, answer));
         if (!loop.await(fetched)) {
@@ -218,7 +219,7 @@ public final class RemoteCluster implements Evidence, AutoCloseable {
     }
 
     private Venue awaitVenue() {
-        Patience patience = new Patience(Patience.RECOVERY);
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         do {
             Optional<Venue> venue = loop.call(() -> Optional.ofNullable(inspector.venue()));
             if (venue.isPresent()) {

@@ -14,7 +14,7 @@ import kestrel.runtime.LoopThread;
 final class RemoteEntries implements Entries {
     private final LoopThread loop;
     private final Upstream stream;
-    private final List<Survey.Copy> copies;
+    private final List<ClusterSurvey.Copy> copies;
     private final String name;
     private final long throughStamp;
     private final Consumer<RemoteEntries> onHungry;
@@ -23,7 +23,7 @@ final class RemoteEntries implements Entries {
     private final Decoder payload = new Decoder();
 
     private CompletableFuture<Boolean> filled = new CompletableFuture<>();
-    private Patience patience = new Patience(Patience.RECOVERY);
+    private ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
     private long stamp;
     private long position;
     private int chain;
@@ -34,14 +34,14 @@ final class RemoteEntries implements Entries {
     RemoteEntries(
             LoopThread loop,
             Upstream stream,
-            List<Survey.Copy> copies,
+            List<ClusterSurvey.Copy> copies,
             long throughStamp,
             Consumer<RemoteEntries> onHungry) {
         this.loop = loop;
         this.stream = stream;
         this.copies = copies;
         name = "the " + stream.service() + " log on "
-                + copies.stream().map(Survey.Copy::process).collect(Collectors.joining(" or "));
+                + copies.stream().map(ClusterSurvey.Copy::process).collect(Collectors.joining(" or "));
         this.throughStamp = throughStamp;
         this.onHungry = onHungry;
     }
@@ -107,7 +107,7 @@ final class RemoteEntries implements Entries {
         buffer.clear();
         CompletableFuture<Boolean> answer = new CompletableFuture<>();
         filled = answer;
-        patience = new Patience(Patience.RECOVERY);
+        patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         loop.post(() -> onHungry.accept(this));
         boolean any = loop.await(answer);
         unread.wrap(buffer);

@@ -32,7 +32,7 @@ final class Replay<M extends StateMachine> implements AutoCloseable {
         NEWEST
     }
 
-    private record Saved(Survey.Copy copy, Snapshots.Kept kept) {
+    private record Saved(ClusterSurvey.Copy copy, Snapshots.Kept kept) {
         long stamp() {
             return kept.header().stamp();
         }

@@ -53,7 +53,7 @@ final class StandbyWait {
     }
 
     private void await(long stamp) {
-        Patience patience = new Patience(PATIENCE);
+        ProgressTimeout patience = new ProgressTimeout(PATIENCE);
         while (stamp > lastingStamp.get() && loop.call(() -> ask(stamp))) {
             if (!patience.waitMore(lastingStamp.get())) {
                 throw new CommandException("the ledger goes on with a transfer that the standby has not confirmed;"

@@ -9,11 +9,11 @@ import kestrel.protocol.Decoder;
 
 /** A service's log, read from all its copies in step. They must agree wherever more than one has it. */
 final class StoredLog implements Entries {
-    private record Reader(Survey.Copy copy, Entries entries) {}
+    private record Reader(ClusterSurvey.Copy copy, Entries entries) {}
 
     private final Cut cut;
     /** Copies whose logs start further on. */
-    private final List<Survey.Copy> later;
+    private final List<ClusterSurvey.Copy> later;
 
     private final List<Reader> readers = new ArrayList<>();
     private Cursor cursor;
@@ -77,7 +77,7 @@ final class StoredLog implements Entries {
     private void admitCopies() {
         for (int i = later.size() - 1; i >= 0; i--) {
             if (later.get(i).status().start() <= cursor.position()) {
-                Survey.Copy copy = later.remove(i);
+                ClusterSurvey.Copy copy = later.remove(i);
                 readers.add(
                         new Reader(copy, cut.evidence().read(List.of(copy), StreamSpec.WHOLE, cursor, cut.stamp())));
             }

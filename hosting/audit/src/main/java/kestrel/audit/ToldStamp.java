@@ -55,7 +55,7 @@ final class ToldStamp {
 
     /** @param needed the partitions that are waited for */
     static long await(LoopThread loop, Inspector inspector, IntPredicate needed) {
-        Patience patience = new Patience(Patience.RECOVERY);
+        ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
         do {
             List<CompletableFuture<Long>> asked = loop.call(() -> IntStream.range(0, partitions(inspector))
                     .mapToObj(partition -> askPartition(inspector, partition, needed))
@@ -96,7 +96,7 @@ final class ToldStamp {
                 inspector.demand(latest);
             }
         });
-        for (Patience patience = new Patience(Patience.RECOVERY);
+        for (ProgressTimeout patience = new ProgressTimeout(ProgressTimeout.RECOVERY);
                 !ordered.isDone();
                 LockSupport.parkNanos(RETRY_NANOS)) {
             if (patience.isOver("")) {

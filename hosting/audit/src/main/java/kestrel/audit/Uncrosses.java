@@ -29,13 +29,13 @@ final class Uncrosses {
     private final Placement placement;
     private final BiFunction<String, Integer, Optional<Word>> ask;
     private final Duration patience;
-    private final Patience forLinks;
+    private final ProgressTimeout forLinks;
 
     Uncrosses(Placement placement, BiFunction<String, Integer, Optional<Word>> ask, Duration patience) {
         this.placement = placement;
         this.ask = ask;
         this.patience = patience;
-        forLinks = new Patience(Collections.min(List.of(patience, RemoteCluster.CONNECT_TIME)));
+        forLinks = new ProgressTimeout(Collections.min(List.of(patience, RemoteCluster.CONNECT_TIME)));
     }
 
     /** See {@link #await(long, long)}. */
@@ -57,7 +57,7 @@ final class Uncrosses {
             }));
             return loop.await(word);
         };
-        new Uncrosses(placement, ask, Patience.RECOVERY).await(told, toStamp);
+        new Uncrosses(placement, ask, ProgressTimeout.RECOVERY).await(told, toStamp);
     }
 
     /**
@@ -78,7 +78,7 @@ final class Uncrosses {
         if (!isFinal && placement.asideFrom(shard) != 0) {
             return;
         }
-        Patience forProgress = new Patience(patience);
+        ProgressTimeout forProgress = new ProgressTimeout(patience);
         while (true) {
             long reached = -1;
             for (String twin : placement.twins().get(shard)) {

@@ -4,9 +4,9 @@ import java.util.List;
 
 /** Entries could not be read. Only their copies can say whether that is damage, or an archive that is away. */
 public final class Unreadable extends RuntimeException {
-    final transient List<Survey.Copy> copies;
+    final transient List<ClusterSurvey.Copy> copies;
 
-    Unreadable(String message, List<Survey.Copy> copies) {
+    Unreadable(String message, List<ClusterSurvey.Copy> copies) {
         super(message);
         this.copies = copies;
     }

@@ -40,7 +40,7 @@ final class WitnessWait {
         if (id == null) {
             return;
         }
-        Patience patience = new Patience(PATIENCE);
+        ProgressTimeout patience = new ProgressTimeout(PATIENCE);
         while (id.count() > recorded(id) && loop.call(() -> ask(id.partition()))) {
             if (!patience.waitMore(recorded(id))) {
                 throw new CommandException("the ledger goes on with a withdrawal that the witness does not have;"

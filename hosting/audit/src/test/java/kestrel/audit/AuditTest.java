@@ -209,7 +209,7 @@ class AuditTest {
                 .withMessageContaining("no process of the cluster answers");
     }
 
-    /** A twin mends its log apart from its archive, and may need the other twin for either. */
+    /** A twin repairs its log apart from its archive, and may need the other twin for either. */
     private static void awaitWhole(RemoteCluster cluster, String twin) {
         TestVenue.await(() -> cluster.survey().copies(SETTLEMENT).stream()
                 .anyMatch(copy ->

@@ -28,9 +28,9 @@ final class Doctored implements Evidence {
     record Entry(long stamp, Encoder payload, Cursor cursor) {}
 
     private final Evidence real;
-    private Predicate<List<Survey.Copy>> doctoredReads = _ -> false;
+    private Predicate<List<ClusterSurvey.Copy>> doctoredReads = _ -> false;
     private Consumer<List<Entry>> logFault = _ -> {};
-    private BiConsumer<Survey.Copy, StateMachine> snapshotFault = (_, _) -> {};
+    private BiConsumer<ClusterSurvey.Copy, StateMachine> snapshotFault = (_, _) -> {};
 
     /** Where a doctored log ends, and where the real one does. */
     private final Map<Cursor, Cursor> realEnds = new ConcurrentHashMap<>();
@@ -52,7 +52,7 @@ final class Doctored implements Evidence {
     }
 
     /** Edits what is read from the start of a log, when it is asked of copies that {@code reads} accepts. */
-    Doctored log(String service, Predicate<List<Survey.Copy>> reads, Consumer<List<Entry>> fault) {
+    Doctored log(String service, Predicate<List<ClusterSurvey.Copy>> reads, Consumer<List<Entry>> fault) {
         doctoredReads = copies -> copies.getFirst().status().service().equals(service) && reads.test(copies);
         logFault = fault;
         return this;
@@ -70,28 +70,28 @@ final class Doctored implements Evidence {
         return this;
     }
 
-    Doctored snapshots(BiConsumer<Survey.Copy, StateMachine> fault) {
+    Doctored snapshots(BiConsumer<ClusterSurvey.Copy, StateMachine> fault) {
         snapshotFault = fault;
         return this;
     }
 
     @Override
-    public Survey survey() {
+    public ClusterSurvey survey() {
         return real.survey();
     }
 
     @Override
-    public Survey currentSurvey() {
-        Survey survey = real.currentSurvey();
+    public ClusterSurvey currentSurvey() {
+        ClusterSurvey survey = real.currentSurvey();
         Map<String, ProcessStatus> answered = new HashMap<>(survey.processes());
         if (unreachedSurveys-- > 0) {
             answered.remove(unreached);
         }
-        return new Survey(survey.wiring(), answered);
+        return new ClusterSurvey(survey.wiring(), answered);
     }
 
     @Override
-    public Damage verify(Survey.Copy copy) {
+    public Damage verify(ClusterSurvey.Copy copy) {
         if (copy.process().equals("settlement-0")) {
             whileVerifying.run();
         }
@@ -100,14 +100,15 @@ final class Doctored implements Evidence {
     }
 
     @Override
-    public <M extends StateMachine> Restored<M> load(Survey.Copy copy, long snapshot, Function<Memory, M> factory) {
+    public <M extends StateMachine> Restored<M> load(
+            ClusterSurvey.Copy copy, long snapshot, Function<Memory, M> factory) {
         Restored<M> state = real.load(copy, snapshot, factory);
         snapshotFault.accept(copy, state.machine());
         return state;
     }
 
     @Override
-    public Entries read(List<Survey.Copy> copies, int lane, Cursor from, long throughStamp) {
+    public Entries read(List<ClusterSurvey.Copy> copies, int lane, Cursor from, long throughStamp) {
         Entries entries = real.read(
                 copies, lane, doctoredReads.test(copies) ? realEnds.getOrDefault(from, from) : from, throughStamp);
         if (!from.equals(Cursor.START) || !doctoredReads.test(copies)) {

@@ -51,7 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PlantedFaultTest {
     private static final int SHARDS = TestVenue.LISTING.shards();
     /** A replay reads each copy apart, and the ledger's own check reads from any. */
-    private static final Predicate<List<Survey.Copy>> EACH_COPY = copies -> copies.size() == 1;
+    private static final Predicate<List<ClusterSurvey.Copy>> EACH_COPY = copies -> copies.size() == 1;
 
     private TestVenue venue;
     private RemoteCluster cluster;
@@ -102,7 +102,7 @@ class PlantedFaultTest {
 
     @Test
     void oneCopyOfALogDiffers() {
-        Predicate<List<Survey.Copy>> oneMember =
+        Predicate<List<ClusterSurvey.Copy>> oneMember =
                 EACH_COPY.and(copies -> copies.getFirst().process().equals("funds-1"));
 
         assertFinds(

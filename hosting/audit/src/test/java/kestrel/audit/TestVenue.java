@@ -16,8 +16,8 @@ import kestrel.client.TransferBatch;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.Layout;
-import kestrel.cluster.ailment.Ailing;
-import kestrel.cluster.ailment.Ailment;
+import kestrel.cluster.injection.FaultyMachine;
+import kestrel.cluster.injection.InjectedFault;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Asset;
@@ -83,7 +83,7 @@ final class TestVenue implements AutoCloseable {
     }
 
     static void await(BooleanSupplier condition) {
-        Patience patience = new Patience(Duration.ofMinutes(1));
+        ProgressTimeout patience = new ProgressTimeout(Duration.ofMinutes(1));
         while (!condition.getAsBoolean()) {
             if (!patience.waitMore("")) {
                 throw new AssertionError("the cluster never reached the state that the test needs");
@@ -96,7 +96,7 @@ final class TestVenue implements AutoCloseable {
         await(() -> cluster.survey().allCopies().stream().allMatch(TestVenue::hasSavedAllTwice));
     }
 
-    private static boolean hasSavedAllTwice(Survey.Copy copy) {
+    private static boolean hasSavedAllTwice(ClusterSurvey.Copy copy) {
         return copy.status().snapshots().size() == 2
                 && copy.status().snapshots().stream()
                         .allMatch(kept -> kept.header().output().position()
@@ -150,10 +150,10 @@ final class TestVenue implements AutoCloseable {
     /** Starts a process again, on a machine that cannot reach these others. */
     void cut(String name, List<String> from) {
         stop(name);
-        Ailment.cut(from).inflict(folder, name);
+        InjectedFault.cut(from).inflict(folder, name);
         nodes.put(name, LoopThread.start(name, EventLoop.Options.defaults().withNotes(_ -> {}), loop -> {
-            Ailing machine = new Ailing(folder, name, loop);
-            return machine.around(folder.newAilingNode(name, machine));
+            FaultyMachine machine = new FaultyMachine(folder, name, loop);
+            return machine.around(folder.newFaultyNode(name, machine));
         }));
     }
 

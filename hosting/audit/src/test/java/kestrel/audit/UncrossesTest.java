@@ -30,7 +30,7 @@ class UncrossesTest {
         say(110, 90);
         say(120, 115);
 
-        await(Patience.RECOVERY, hasEnd ? Stamp.at(91) : Long.MAX_VALUE);
+        await(ProgressTimeout.RECOVERY, hasEnd ? Stamp.at(91) : Long.MAX_VALUE);
 
         assertThat(answers).isEmpty();
     }
@@ -40,7 +40,7 @@ class UncrossesTest {
         say(100, 90);
         say(110, 0);
 
-        await(Patience.RECOVERY, Stamp.at(90));
+        await(ProgressTimeout.RECOVERY, Stamp.at(90));
 
         assertThat(answers).hasSize(1);
     }

@@ -87,7 +87,7 @@ public final class BucketMove {
                 cluster.file().id(),
                 HistoryTags.ofFiled(cluster.file().history()));
         // Listed first, so that none vouches for a file that is inherited during the upload.
-        List<String> marks = filesIn(HeirDisk.COPIED);
+        List<String> marks = filesIn(RestoredArchiveDisk.COPIED);
         int copied = 0;
         for (String log : ArchivePlace.logsIn(local)) {
             Segments from = new Segments(new Folder(local, log, top.clusterId()));

@@ -33,7 +33,7 @@ final class Certificates {
     }
 
     /** All that a host's processes use, as PEM, and when the first of them ends. */
-    record OfHost(Tls.Pems links, String doors, Instant end, String refusal) implements CredentialWatch.Partial {
+    record OfHost(Tls.Pems links, String apis, Instant end, String refusal) implements CredentialWatch.Partial {
         /** Leaves the keys out. */
         @Override
         public String toString() {
@@ -42,15 +42,15 @@ final class Certificates {
     }
 
     OfHost ofHost(String host) {
-        return of(links(host), doorIdentity(host), "");
+        return of(links(host), apiIdentity(host), "");
     }
 
     private Tls.Pems links(String host) {
         return new Tls.Pems(authority(), identity(host));
     }
 
-    private static OfHost of(Tls.Pems links, String doors, String refusal) {
-        return new OfHost(links, doors, firstEnd(links, doors), refusal);
+    private static OfHost of(Tls.Pems links, String apis, String refusal) {
+        return new OfHost(links, apis, firstEnd(links, apis), refusal);
     }
 
     /** For a process that is running, which must not give up a certificate that works for one that its peers would refuse. */
@@ -62,30 +62,29 @@ final class Certificates {
             throw new CommandException(hostFile(host) + " is not valid by " + AUTHORITY + ": " + e.getMessage(), e);
         }
         try {
-            return of(links, renewedDoors(host, links, inUse.doors), "");
+            return of(links, renewedApis(host, links, inUse.apis), "");
         } catch (CommandException e) {
             // The links between processes must not wait for a file that only the APIs use.
-            boolean usedHosts = inUse.doors.equals(inUse.links.identity());
-            return of(
-                    links, usedHosts ? requireNonNull(links.identity()) : inUse.doors, String.valueOf(e.getMessage()));
+            boolean usedHosts = inUse.apis.equals(inUse.links.identity());
+            return of(links, usedHosts ? requireNonNull(links.identity()) : inUse.apis, String.valueOf(e.getMessage()));
         }
     }
 
-    private String renewedDoors(String host, Tls.Pems links, String inUse) {
-        if (Files.notExists(doorFile(host), LinkOption.NOFOLLOW_LINKS)) {
+    private String renewedApis(String host, Tls.Pems links, String inUse) {
+        if (Files.notExists(apiFile(host), LinkOption.NOFOLLOW_LINKS)) {
             return requireNonNull(links.identity());
         }
-        String doors = read(doorFile(host), Pem::requireOwnKey);
-        if (!doors.equals(inUse)) {
+        String apis = read(apiFile(host), Pem::requireOwnKey);
+        if (!apis.equals(inUse)) {
             try {
-                for (X509Certificate certificate : Pem.certificates(doors)) {
+                for (X509Certificate certificate : Pem.certificates(apis)) {
                     certificate.checkValidity();
                 }
             } catch (CertificateException e) {
-                throw new CommandException(doorFile(host) + " is not valid now: " + e.getMessage(), e);
+                throw new CommandException(apiFile(host) + " is not valid now: " + e.getMessage(), e);
             }
         }
-        return doors;
+        return apis;
     }
 
     String authority() {
@@ -111,20 +110,20 @@ final class Certificates {
         }
     }
 
-    /** Firms' tools trust public authorities, so an operator may give the doors a certificate of their own. */
-    String doorIdentity(String host) {
-        Path own = doorFile(host);
+    /** Firms' tools trust public authorities, so an operator may give the APIs a certificate of their own. */
+    String apiIdentity(String host) {
+        Path own = apiFile(host);
         return Files.exists(own) ? read(own, Pem::requireOwnKey) : identity(host);
     }
 
     /** When the first certificate ends that a host depends on. Others among the trusted ones may well have ended. */
-    private static Instant firstEnd(Tls.Pems links, String doors) {
+    private static Instant firstEnd(Tls.Pems links, String apis) {
         List<X509Certificate> chain = List.of(Pem.certificates(requireNonNull(links.identity())));
         Optional<X509Certificate> issuer = Stream.of(Pem.certificates(requireNonNull(links.authority())))
                 .filter(trusted ->
                         trusted.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
                 .max(Comparator.comparing(X509Certificate::getNotAfter));
-        return Stream.of(chain.stream(), issuer.stream(), Stream.of(Pem.certificates(doors)))
+        return Stream.of(chain.stream(), issuer.stream(), Stream.of(Pem.certificates(apis)))
                 .flatMap(Function.identity())
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
@@ -143,10 +142,10 @@ final class Certificates {
 
     /** All that a host may need, whether it is there or not. */
     List<Path> filesOf(String host) {
-        return List.of(folder.resolve(AUTHORITY), hostFile(host), doorFile(host));
+        return List.of(folder.resolve(AUTHORITY), hostFile(host), apiFile(host));
     }
 
-    private Path doorFile(String host) {
+    private Path apiFile(String host) {
         return folder.resolve("doors-" + host + ".pem");
     }
 

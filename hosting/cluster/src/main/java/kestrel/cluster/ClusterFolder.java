@@ -14,12 +14,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.client.ClientOptions;
-import kestrel.cluster.ailment.Ailing;
+import kestrel.cluster.injection.FaultyMachine;
 import kestrel.log.Folder;
 import kestrel.log.Segments;
 import kestrel.node.Defect;
 import kestrel.node.Node;
-import kestrel.node.Quirks;
+import kestrel.node.ShardTestHooks;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -185,8 +185,8 @@ public final class ClusterFolder {
                 new ArchivePlace(this).markOf(member(name)));
     }
 
-    /** The same, on a machine that may be made sick. */
-    public Node newAilingNode(String name, Ailing machine) {
+    /** The same, on a machine that may be made degraded. */
+    public Node newFaultyNode(String name, FaultyMachine machine) {
         return newNode(
                 name,
                 machine,
@@ -214,7 +214,15 @@ public final class ClusterFolder {
         ClusterSpec spec = spec(member(name));
         SiteSpec site = member(name).role() == Role.FUNDS ? FollowedFile.siteOf(this, spec) : SiteSpec.SOLE;
         return new Node(
-                spec, file.history(), site, name, platform, data, archive, mark, new Quirks(plantedDefect(name)));
+                spec,
+                file.history(),
+                site,
+                name,
+                platform,
+                data,
+                archive,
+                mark,
+                new ShardTestHooks(plantedDefect(name)));
     }
 
     /** Outside a test cluster, the file is not even read. */
@@ -317,12 +325,12 @@ public final class ClusterFolder {
     }
 
     /** What a process presents on its {@link ProcessSpec#endpoints}, as PEM, or null if the cluster has no TLS. */
-    public @Nullable String doorIdentity(String name) {
+    public @Nullable String apiIdentity(String name) {
         var watched = ownCertificates;
         if (watched != null) {
-            return watched.get().doors();
+            return watched.get().apis();
         }
-        return file.tls() ? certificates().doorIdentity(member(name).address().host()) : null;
+        return file.tls() ? certificates().apiIdentity(member(name).address().host()) : null;
     }
 
     /** When the first certificate ends that this JVM's process uses, or null if it uses none. */

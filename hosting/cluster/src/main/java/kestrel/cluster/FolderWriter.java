@@ -20,7 +20,7 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutWitness;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 import kestrel.replication.payout.PayoutFiles;
 import kestrel.runtime.FolderDisk;
 
@@ -135,9 +135,9 @@ final class FolderWriter {
     }
 
     private PayoutWitness beginPayoutLog(String place) {
-        WitnessErrand first =
-                new WitnessErrand(new PayoutCursor(place, 0, 0), new PayoutRecord.Claim(History.FIRST, 1));
-        WitnessErrand.Report report = new PayoutFiles(
+        WitnessRequest first =
+                new WitnessRequest(new PayoutCursor(place, 0, 0), new PayoutRecord.Claim(History.FIRST, 1));
+        WitnessRequest.Report report = new PayoutFiles(
                         name -> WitnessPlace.open(folder, name), folder.file().id())
                 .run(first, folder.file().id());
         if (!report.trouble().isEmpty()) {

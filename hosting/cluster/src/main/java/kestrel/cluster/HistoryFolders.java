@@ -75,7 +75,7 @@ public final class HistoryFolders {
                 && processes.stream()
                         .anyMatch(name -> Files.notExists(folder.outputFile(name)) && folder.ledgerStart(name) > 0);
         if (needed
-                && new ArchivePlace(folder).open() instanceof HeirDisk heir
+                && new ArchivePlace(folder).open() instanceof RestoredArchiveDisk heir
                 && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
             return heir.inherited.names(ArchivePlace.LEDGER).isEmpty() && !heir.isGivenUp(ArchivePlace.LEDGER)
                     ? Optional.of(

@@ -42,7 +42,7 @@ public final class InheritanceFile {
         Map<String, Disk> whole = new LinkedHashMap<>(archives);
         whole.replaceAll((_, own) -> {
             try {
-                return over(own) instanceof HeirDisk heir
+                return over(own) instanceof RestoredArchiveDisk heir
                                 && !heir.pendingFolders().isEmpty()
                         ? heir
                         : own;
@@ -64,7 +64,7 @@ public final class InheritanceFile {
         }
     }
 
-    public void write(HeirDisk heir) {
+    public void write(RestoredArchiveDisk heir) {
         StringBuilder toml = new StringBuilder("version = %d\nhistory = %d\n"
                 .formatted(TomlFile.VERSION, cluster.file().history()));
         for (InheritedFiles.Source archive : heir.inherited.archives) {
@@ -124,7 +124,7 @@ public final class InheritanceFile {
                     bucket,
                     List.of()));
         }
-        return new HeirDisk(
+        return new RestoredArchiveDisk(
                 own,
                 cluster.file(),
                 new InheritedFiles(
@@ -133,7 +133,7 @@ public final class InheritanceFile {
                         cluster.file().id(),
                         true),
                 toml.has("segments")
-                        ? byFolder(toml.table("segments"), (table, log) -> Stretches.parse(table.text(log)))
+                        ? byFolder(toml.table("segments"), (table, log) -> PositionRanges.parse(table.text(log)))
                         : Map.of(),
                 toml.has("segments"));
     }

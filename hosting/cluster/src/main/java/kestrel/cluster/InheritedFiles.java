@@ -138,7 +138,7 @@ public final class InheritedFiles {
 
     /**
      * Writes a file from the copies that verify, and returns false for a segment of which some part is in none. What follows such
-     * damage is copied as it is, since it can be read again once that is mended.
+     * damage is copied as it is, since it can be read again once that is repaired.
      */
     boolean write(String name, Folder heir, DiskFile copy) {
         String folder = heir.path();
@@ -175,8 +175,8 @@ public final class InheritedFiles {
     }
 
     /** What the archives in reach have of a log before its limit, judged by the files' sizes. */
-    public Stretches stretches(String folder) {
-        Stretches all = new Stretches();
+    public PositionRanges stretches(String folder) {
+        PositionRanges all = new PositionRanges();
         disks(folder)
                 .map(archive -> orElse(() -> segmentSizes(archive, folder), new TreeMap<Long, Long>()))
                 .forEach(sizes -> sizes.forEach((start, size) -> all.add(

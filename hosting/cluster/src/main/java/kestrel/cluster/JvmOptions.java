@@ -91,7 +91,7 @@ public final class JvmOptions {
         // admit, even with every order on one shard and at a price of its own.
         boolean holdsAccounts = role == Role.FUNDS || role == Role.SETTLEMENT || role == Role.SPARE;
         String heap = holdsAccounts ? "25g" : role == Role.MATCHING ? "15g" : "6g";
-        // The doors make objects for each message, and a pause takes tens of milliseconds among thousands of
+        // The APIs make objects for each message, and a pause takes tens of milliseconds among thousands of
         // connections.
         String young = role == Role.GATEWAY ? "192m" : "24m";
         return """

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import kestrel.log.EndNotices;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.mesh.Whereabouts;
+import kestrel.pipeline.mesh.MemberAddresses;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.protocol.Rulebook;
@@ -54,7 +54,7 @@ final class MarkKeeper implements ArchiveMark {
     }
 
     @Override
-    public Finding keep(Whereabouts whereabouts, Sites sites, BooleanSupplier isThere) {
+    public Finding keep(MemberAddresses whereabouts, Sites sites, BooleanSupplier isThere) {
         if (file.version() >= FolderVersion.of(Rulebook.V0_7)) {
             return takeBack(isThere);
         }
@@ -90,7 +90,7 @@ final class MarkKeeper implements ArchiveMark {
         return Finding.NOTHING;
     }
 
-    private Finding review(Whereabouts whereabouts, Sites sites) {
+    private Finding review(MemberAddresses whereabouts, Sites sites) {
         for (WatchMark mark : promised.marks(file.id(), Watcher.of(file))) {
             Finding found = archive.spot().continues(mark.spot()) ? stillPromised(mark) : takeBackInTime(mark);
             if (found.successor().isPresent()) {
@@ -138,7 +138,7 @@ final class MarkKeeper implements ArchiveMark {
         return Finding.NOTHING;
     }
 
-    private WatchMark draft(Whereabouts whereabouts, Sites sites) {
+    private WatchMark draft(MemberAddresses whereabouts, Sites sites) {
         boolean isPromoted = file.site() > 0 && sites.live() == file.site() && sites.stage() != Sites.Stage.FOLLOWING;
         return new WatchMark(
                 member.name(),

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import kestrel.bucket.BucketDisk;
 import kestrel.log.EndNotices;
 import kestrel.platform.Disk;
-import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.runtime.FolderDisk;
 
 /**
@@ -48,7 +48,7 @@ public final class OldArchives {
         }
         if (places.stream().filter(place -> post(restored, Path.of(place))).count() > 0) {
             Progress.say("the old cluster's archive now says that its history is over; waiting for it to notice");
-            long untilNanos = System.nanoTime() + Fence.STOPS_WITHIN_NANOS;
+            long untilNanos = System.nanoTime() + SupersededGuard.STOPS_WITHIN_NANOS;
             for (long left; (left = untilNanos - System.nanoTime()) > 0; ) {
                 LockSupport.parkNanos(left);
             }

@@ -2,11 +2,11 @@ package kestrel.cluster;
 
 import java.util.List;
 import java.util.OptionalLong;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Warming;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ public record ProcessState(
         @Nullable ProcessStatus status) {
     public enum Health {
         LIVE,
-        /** Running, but starting, catching up, mending a log, warming up at a planned start, or not answering. */
+        /** Running, but starting, catching up, repairing a log, warming up at a planned start, or not answering. */
         RECOVERING,
         DOWN
     }
@@ -41,8 +41,9 @@ public record ProcessState(
     }
 
     public static boolean isLive(ProcessStatus status) {
-        boolean mending = status.services().stream().anyMatch(service -> service.wholeness() == Wholeness.LOG_HOLE);
-        return status.live() && !mending && status.warming() != Warming.BEFORE_LIVE;
+        boolean repairing =
+                status.services().stream().anyMatch(service -> service.wholeness() == ReplicaIntegrity.LOG_HOLE);
+        return status.live() && !repairing && status.warming() != Warming.BEFORE_LIVE;
     }
 
     /** Whether it has caught up, although it may not be warm yet. */
@@ -55,8 +56,8 @@ public record ProcessState(
     }
 
     /** Null while it is well, or does not answer. */
-    public @Nullable Sickness sickness() {
-        return status == null ? null : status.sickness();
+    public @Nullable Degradation degradation() {
+        return status == null ? null : status.degradation();
     }
 
     /** The services here that cannot catch up by themselves. */

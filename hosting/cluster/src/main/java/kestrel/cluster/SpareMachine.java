@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.log.Folder;
 import kestrel.log.ForeignDataException;
-import kestrel.pipeline.mesh.Whereabouts.Tenure;
+import kestrel.pipeline.mesh.MemberAddresses.Tenure;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.protocol.Enrolment;

@@ -1,7 +1,7 @@
 package kestrel.cluster;
 
 import java.util.List;
-import kestrel.pipeline.mesh.Whereabouts.Tenure;
+import kestrel.pipeline.mesh.MemberAddresses.Tenure;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;

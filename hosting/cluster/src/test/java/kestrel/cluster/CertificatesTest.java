@@ -61,7 +61,7 @@ class CertificatesTest {
         Files.writeString(folder.resolve("doors-" + HOST + ".pem"), mixed);
         Files.writeString(certificates.hostFile(HOST), mixed);
 
-        assertThatThrownBy(() -> certificates.doorIdentity(HOST))
+        assertThatThrownBy(() -> certificates.apiIdentity(HOST))
                 .hasMessageContainingAll("doors-a.test.pem", "is not that of");
         assertThatThrownBy(() -> certificates.identity(HOST))
                 .hasMessageContainingAll("host-a.test.pem", "is not that of");
@@ -85,25 +85,25 @@ class CertificatesTest {
     @Test
     void anUnusableCertificateForTheApisReplacesNoneAndHoldsUpNothingElse() throws IOException {
         Certificates certificates = new Certificates(folder);
-        Path doors = Files.writeString(folder.resolve("doors-" + HOST + ".pem"), other.certify(List.of(HOST)));
+        Path apis = Files.writeString(folder.resolve("doors-" + HOST + ".pem"), other.certify(List.of(HOST)));
         Certificates.OfHost inUse = certificates.ofHost(HOST);
         certificates.issue(1, List.of(HOST), List::of);
         String expired = other.certify(List.of(HOST), Authority.newKeys(), Duration.ofDays(-1));
         Consumer<String> isRefusedAs = cause -> {
             Certificates.OfHost next = certificates.renewed(HOST, inUse);
             assertThat(next.refusal()).contains(cause);
-            assertThat(next.doors()).isEqualTo(inUse.doors());
+            assertThat(next.apis()).isEqualTo(inUse.apis());
             assertThat(next.links())
                     .isEqualTo(certificates.ofHost(HOST).links())
                     .isNotEqualTo(inUse.links());
         };
 
-        Files.writeString(doors, expired);
+        Files.writeString(apis, expired);
         isRefusedAs.accept("is not valid now");
-        Files.writeString(doors, other.certify(List.of(HOST)) + expired);
+        Files.writeString(apis, other.certify(List.of(HOST)) + expired);
         isRefusedAs.accept("is not valid now");
-        Files.delete(doors);
-        Files.createSymbolicLink(doors, folder.resolve("gone"));
+        Files.delete(apis);
+        Files.createSymbolicLink(apis, folder.resolve("gone"));
         isRefusedAs.accept("cannot read");
     }
 
@@ -118,7 +118,7 @@ class CertificatesTest {
         Files.writeString(folder.resolve("doors-" + HOST + ".pem"), pem);
         Files.writeString(certificates.hostFile(HOST), pem);
 
-        assertThat(certificates.doorIdentity(HOST)).isEqualTo(pem);
+        assertThat(certificates.apiIdentity(HOST)).isEqualTo(pem);
         if (fitsLinks) {
             assertThat(certificates.identity(HOST)).isEqualTo(pem);
         } else {
@@ -129,16 +129,16 @@ class CertificatesTest {
 
     /** An authority's certificate outlasts a host's by years, so it stands for a long-lived one here. */
     @Test
-    void theFirstEndCountsWhetherItIsTheHostsOrTheDoors() throws IOException {
+    void theFirstEndCountsWhetherItIsTheHostsOrTheApis() throws IOException {
         Certificates certificates = new Certificates(folder);
         String brief = certificates.identity(HOST);
         Instant end = Pem.certificates(brief)[0].getNotAfter().toInstant();
-        Path doors = folder.resolve("doors-" + HOST + ".pem");
+        Path apis = folder.resolve("doors-" + HOST + ".pem");
 
-        Files.writeString(doors, other.privatePem());
+        Files.writeString(apis, other.privatePem());
         assertThat(certificates.ofHost(HOST).end()).isEqualTo(end);
 
-        Files.writeString(doors, brief);
+        Files.writeString(apis, brief);
         Files.writeString(certificates.hostFile(HOST), other.privatePem());
         assertThat(certificates.ofHost(HOST).end()).isEqualTo(end);
     }

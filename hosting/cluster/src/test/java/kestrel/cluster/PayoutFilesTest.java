@@ -18,8 +18,8 @@ import kestrel.protocol.payout.PayoutRecord.Claim;
 import kestrel.protocol.payout.PayoutRecord.Content;
 import kestrel.protocol.payout.PayoutRecord.Moved;
 import kestrel.protocol.payout.PayoutRecord.Paid;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.replication.payout.PayoutFiles;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,7 @@ class PayoutFilesTest {
     }
 
     private Report run(PayoutCursor from, Content append) {
-        return files.run(new WitnessErrand(from, append), drafts.incrementAndGet());
+        return files.run(new WitnessRequest(from, append), drafts.incrementAndGet());
     }
 
     private static PayoutCursor end(PayoutCursor from, Report report) {

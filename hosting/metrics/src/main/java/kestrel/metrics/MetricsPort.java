@@ -25,7 +25,7 @@ public final class MetricsPort implements AutoCloseable {
     private final CompletableFuture<Integer> bound = new CompletableFuture<>();
     private volatile @Nullable ServerSocket listener;
     private volatile boolean closed;
-    private @Nullable Visits visits;
+    private @Nullable MetricsConnections visits;
     private boolean failing;
 
     private MetricsPort(Address address, Supplier<@Nullable String> identity, Monitor monitor, Consumer<String> notes) {
@@ -88,7 +88,7 @@ public final class MetricsPort implements AutoCloseable {
 
     private void admit(Socket socket) {
         if (visits == null) {
-            visits = new Visits(monitor, identity);
+            visits = new MetricsConnections(monitor, identity);
         }
         visits.admit(socket);
     }

@@ -70,7 +70,7 @@ class MetricsPortTest {
     void badAndIdleConnectionsDoNotShutOthersOut() throws IOException {
         try (MetricsPort port = open(0, Runnable::run)) {
             List<Socket> idle = new ArrayList<>();
-            for (int i = 0; i < 2 * Visits.MAX_OPEN; i++) {
+            for (int i = 0; i < 2 * MetricsConnections.MAX_OPEN; i++) {
                 idle.add(new Socket(InetAddress.getLoopbackAddress(), port.awaitPort()));
             }
             assertThat(send(port, "hello\r\n\r\n")).startsWith("HTTP/1.1 400");

@@ -22,8 +22,8 @@ final class GuardedServices implements Agent {
     GuardedServices(Mesh mesh, Leaders leaders, DataFolder data, Supplier<Services> start) {
         this.mesh = mesh;
         this.start = start;
-        provenance =
-                new Provenance(mesh, leaders, data, () -> services == null ? Testimony.PENDING : services.testimony());
+        provenance = new Provenance(
+                mesh, leaders, data, () -> services == null ? HistoryReport.PENDING : services.testimony());
         services = provenance.isAdmitted() ? start.get() : null;
     }
 

@@ -73,7 +73,7 @@ public final class Node implements Agent {
             Disk disk,
             Disk archiveDisk,
             ArchiveMark archiveMark,
-            Quirks quirks) {
+            ShardTestHooks quirks) {
         ProcessSpec process = spec.process(name);
         mesh = new Mesh(platform, spec, name);
         mesh.listen();
@@ -92,7 +92,7 @@ public final class Node implements Agent {
             sync = () -> {};
             owesArchive = () -> false;
             status = () -> new ProcessStatus(
-                    gateway.isLive() || gateway.standsBy(), false, 0, 0, List.of(), condition.sickness());
+                    gateway.isLive() || gateway.standsBy(), false, 0, 0, List.of(), condition.degradation());
         } else {
             DataFolder data = new DataFolder(spec, history, disk);
             GuardedServices services = new GuardedServices(

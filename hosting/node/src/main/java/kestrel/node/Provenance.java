@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import kestrel.log.Folder;
 import kestrel.log.HistoryTags;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -44,11 +44,11 @@ final class Provenance implements Agent {
     private final DataFolder data;
     private final HistoryTags tags;
     private final boolean wasAdopted;
-    private final Supplier<Testimony> whenAdmitted;
-    private final Map<String, Testimony> members = new TreeMap<>();
-    private final Map<String, Testimony> others = new TreeMap<>();
+    private final Supplier<HistoryReport> whenAdmitted;
+    private final Map<String, HistoryReport> members = new TreeMap<>();
+    private final Map<String, HistoryReport> others = new TreeMap<>();
     private final Set<String> asked = new HashSet<>();
-    private Testimony own = Testimony.PENDING;
+    private HistoryReport own = HistoryReport.PENDING;
     private @Nullable Placement stored;
     private boolean admitted;
     private long askAt;
@@ -56,7 +56,7 @@ final class Provenance implements Agent {
     private long noteAt;
 
     /** @param whenAdmitted what the process's services know */
-    Provenance(Mesh mesh, Leaders leaders, DataFolder data, Supplier<Testimony> whenAdmitted) {
+    Provenance(Mesh mesh, Leaders leaders, DataFolder data, Supplier<HistoryReport> whenAdmitted) {
         this.mesh = mesh;
         this.leaders = leaders;
         this.data = data;
@@ -81,20 +81,21 @@ final class Provenance implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        if (admitted || own.equals(Testimony.PENDING)) {
+        if (admitted || own.equals(HistoryReport.PENDING)) {
             return IDLE;
         }
         boolean votes = mesh.spec().members(0).contains(mesh.self());
         if (nowNanos >= askAt) {
-            askAt = Upkeep.nextTick(nowNanos);
+            askAt = MaintenanceSchedule.nextTick(nowNanos);
             mesh.spec().members(0).forEach(member -> ask(member, members));
             if (members.size() < ClusterSpec.MEMBERS && nowNanos >= patientUntil - PATIENCE_NANOS / 2) {
                 lookFurther(votes);
             }
         }
-        List<Testimony> heard = List.copyOf(members.values());
-        long verdict =
-                votes ? Testimony.verdict(heard, others.values(), nowNanos >= patientUntil) : Testimony.admitted(heard);
+        List<HistoryReport> heard = List.copyOf(members.values());
+        long verdict = votes
+                ? HistoryReport.verdict(heard, others.values(), nowNanos >= patientUntil)
+                : HistoryReport.admitted(heard);
         if (verdict != History.UNKNOWN) {
             judge(verdict);
         } else if (nowNanos >= noteAt) {
@@ -119,7 +120,7 @@ final class Provenance implements Agent {
     }
 
     private String describeWait() {
-        Map<String, Testimony> differing = new TreeMap<>(members);
+        Map<String, HistoryReport> differing = new TreeMap<>(members);
         differing.putAll(others);
         differing.values().removeIf(one -> one.history() == History.UNKNOWN || one.history() == own.history());
         return differing.isEmpty()
@@ -129,8 +130,8 @@ final class Provenance implements Agent {
                         + " that are not the venue's, and start their processes again";
     }
 
-    private Testimony testimony() {
-        return admitted && own.kind() != Testimony.Kind.SURE ? whenAdmitted.get() : own;
+    private HistoryReport testimony() {
+        return admitted && own.kind() != HistoryReport.Kind.SURE ? whenAdmitted.get() : own;
     }
 
     private void examine() {
@@ -170,22 +171,22 @@ final class Provenance implements Agent {
             admit();
             return;
         }
-        own = new Testimony(Testimony.Kind.CLAIMED, venue.listing().history());
+        own = new HistoryReport(HistoryReport.Kind.CLAIMED, venue.listing().history());
         stored = venue.placement();
         patientUntil = mesh.platform().nanos() + PATIENCE_NANOS;
-        noteAt = patientUntil + Upkeep.TICK_NANOS;
+        noteAt = patientUntil + MaintenanceSchedule.TICK_NANOS;
     }
 
-    private void ask(String process, Map<String, Testimony> heard) {
+    private void ask(String process, Map<String, HistoryReport> heard) {
         if (process.equals(mesh.self())) {
             heard.put(process, own);
         } else if (asked.add(process)) {
             mesh.link(process).call(MessageType.ASK_HISTORY, new Encoder(0), answer -> {
                 asked.remove(process);
                 if (answer == null) {
-                    heard.remove(process, Testimony.PENDING);
+                    heard.remove(process, HistoryReport.PENDING);
                 } else {
-                    heard.put(process, Testimony.read(answer));
+                    heard.put(process, HistoryReport.read(answer));
                 }
             });
         }
@@ -195,7 +196,7 @@ final class Provenance implements Agent {
         if (history != own.history()) {
             throw refusal(", " + own.history() + ", and the venue is in history " + history);
         }
-        own = new Testimony(Testimony.Kind.SURE, history);
+        own = new HistoryReport(HistoryReport.Kind.SURE, history);
         admit();
     }
 

@@ -15,12 +15,12 @@ import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.HostVitals;
 import kestrel.pipeline.health.Condition;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.DiskUse;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.pipeline.mesh.Leaders;
@@ -44,7 +44,7 @@ import kestrel.replication.OrderReplica;
 import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
-import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.SupersededGuard;
 import org.jspecify.annotations.Nullable;
 
 /** The logs and machines of a process that is not a gateway: a funds member, or whatever twins are placed on it. */
@@ -58,7 +58,7 @@ final class Services implements Agent {
     /** Of a funds member. Twins have their own. */
     private final @Nullable Historian historian;
 
-    private final BatchErrands errands;
+    private final BatchLookups errands;
     private final Map<Link, Integer> healthSentOn = new HashMap<>();
     private Health health = new Health(false, List.of(), List.of(), false, null);
     private boolean refusedForDisk;
@@ -74,7 +74,7 @@ final class Services implements Agent {
             DataFolder data,
             Disk archiveDisk,
             ArchiveMark archiveMark,
-            Quirks quirks) {
+            ShardTestHooks quirks) {
         disk = data.top.disk();
         this.leaders = leaders;
         this.condition = condition;
@@ -89,12 +89,12 @@ final class Services implements Agent {
         host = new Host(mesh, data.top, archived);
         host.visitArchive();
         condition.watchDisk(host);
-        errands = new BatchErrands(new BatchFinder(mesh, leaders));
+        errands = new BatchLookups(new BatchFinder(mesh, leaders));
         Folder index = new Folder(archiveDisk, "ledger-index", mesh.spec().id());
         if (funds) {
             Archive archive = Archive.ofTail(archived, mesh.self());
             historian = new Historian(host, archive, index);
-            Fence fence = new Fence(host, archiveDisk, data.filedHistory, archiveMark);
+            SupersededGuard fence = new SupersededGuard(host, archiveDisk, data.filedHistory, archiveMark);
             replica = process.keepsOrderLog()
                     ? new OrderReplica(host, leaders, condition, fence, site, archive)
                     : new FundsReplica(
@@ -119,12 +119,12 @@ final class Services implements Agent {
         return host.sources();
     }
 
-    Testimony testimony() {
+    HistoryReport testimony() {
         if (!(replica instanceof FundsReplica funds) || funds.isRefilling()) {
-            return Testimony.NONE;
+            return HistoryReport.NONE;
         }
         long history = funds.history();
-        return history == History.UNKNOWN ? Testimony.PENDING : new Testimony(Testimony.Kind.SURE, history);
+        return history == History.UNKNOWN ? HistoryReport.PENDING : new HistoryReport(HistoryReport.Kind.SURE, history);
     }
 
     boolean leave() {
@@ -156,13 +156,15 @@ final class Services implements Agent {
                 host.measureDisk(),
                 host.snapshotStallNanos(),
                 services,
-                condition.sickness());
+                condition.degradation());
     }
 
     void report(Vitals out) {
         out.add(Vital.LIVE, isLive());
         out.add(Vital.READY, isLive());
-        out.add(Vital.DISK_SHORT, health.shortOfDisk() || (health.sickness() == Sickness.FULL_DISK && refusedForDisk));
+        out.add(
+                Vital.DISK_SHORT,
+                health.shortOfDisk() || (health.degradation() == Degradation.FULL_DISK && refusedForDisk));
         HostVitals.report(host, disk, out);
         if (replica != null) {
             out.add(Vital.FUNDS_LEADER, replica.store().service(), replica.leads());
@@ -198,7 +200,7 @@ final class Services implements Agent {
                         ? replica.work(nowNanos)
                         : Objects.requireNonNull(twins).work(nowNanos));
         if (replica != null) {
-            errands.step(replica.partner());
+            errands.step(replica.offloadThread());
         }
         if (historian != null) {
             deadline = Math.min(deadline, historian.step(nowNanos));
@@ -235,13 +237,13 @@ final class Services implements Agent {
                 || !IntStream.range(0, venue.listing().partitions()).allMatch(this::isLed)
                 || (venue.listing().partitions() > 1 && !isLed(ClusterSpec.ORDER)));
         Health now = twins == null
-                ? new Health(diskShort, List.of(), List.of(), false, condition.sickness())
+                ? new Health(diskShort, List.of(), List.of(), false, condition.degradation())
                 : new Health(
                         diskShort,
                         twins.liveIndexes(),
                         twins.wholeIndexes(),
                         twins.lacksOnlyArchive(),
-                        condition.sickness());
+                        condition.degradation());
         refusedForDisk = replica != null ? replica.isAnyDiskShort(now) : leaders.isShortOfDisk();
         host.setShortOfDisk(diskShort || low || refusedForDisk);
         MemoryUse used =

@@ -2,12 +2,12 @@ package kestrel.node;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.pipeline.Crew;
 import kestrel.pipeline.DerivedService;
 import kestrel.pipeline.Host;
-import kestrel.pipeline.Piece;
+import kestrel.pipeline.OffloadPool;
+import kestrel.pipeline.WorkBatch;
 import kestrel.platform.Agent;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.RarePath;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,8 @@ final class ShardScheduler {
     private final boolean hasty;
     private final List<DerivedService> awaited = new ArrayList<>();
     private final List<DerivedService> standbys = new ArrayList<>();
-    private @Nullable Crew ofStandbys;
-    private @Nullable Crew helpers;
+    private @Nullable OffloadPool ofStandbys;
+    private @Nullable OffloadPool helpers;
     private DerivedService[] services = {};
     private int nextStandby;
     private long behindSinceNanos = Long.MAX_VALUE;
@@ -50,12 +50,12 @@ final class ShardScheduler {
     /** Settlement alone is as much work as many shards. */
     void use(DerivedService[] all, boolean hasSettlement) {
         if (ofStandbys == null && (hasSettlement || all.length >= LEAST_TWINS_FOR_CREW)) {
-            ofStandbys = Crew.hire(host.platform(), "standbys", 1, Partner.Task.BACKGROUND);
+            ofStandbys = OffloadPool.hire(host.platform(), "standbys", 1, OffloadThread.Task.BACKGROUND);
         }
         if (helpers == null
                 && (all.length >= LEAST_TWINS_FOR_CREW
                         || (all.length > 0 && host.mesh().spec().isSpread()))) {
-            helpers = Crew.hire(host.platform(), "helper", HELPERS, Partner.Task.LARGE);
+            helpers = OffloadPool.hire(host.platform(), "helper", HELPERS, OffloadThread.Task.LARGE);
         }
         services = all;
     }
@@ -89,11 +89,11 @@ final class ShardScheduler {
     }
 
     private boolean suitsHelpers(DerivedService service, long workInTurn) {
-        return Math.max(workInTurn, service.lastWork()) >= Piece.MUCH_WORK
+        return Math.max(workInTurn, service.lastWork()) >= WorkBatch.MUCH_WORK
                 || (hasty && host.platform().random().nextBoolean());
     }
 
-    private long lendStandbys(Crew crew, long nowNanos) {
+    private long lendStandbys(OffloadPool crew, long nowNanos) {
         long deadline = Agent.IDLE;
         for (int i = 0; i < standbys.size(); i++) {
             DerivedService service = standbys.get(i);

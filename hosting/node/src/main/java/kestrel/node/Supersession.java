@@ -3,7 +3,7 @@ package kestrel.node;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -44,7 +44,7 @@ final class Supersession {
         if (nowNanos < askAt) {
             return;
         }
-        askAt = Upkeep.nextTick(nowNanos);
+        askAt = MaintenanceSchedule.nextTick(nowNanos);
         if (inLaterGroup) {
             for (String member : mesh.spec().members(named.partition())) {
                 if (!member.equals(mesh.self())) {

@@ -36,7 +36,7 @@ final class Twins implements Agent {
     private final Archive archive;
     private final Historian historian;
     private final ShardScheduler scheduler;
-    private final Quirks quirks;
+    private final ShardTestHooks quirks;
     private final Map<Integer, DerivedService> byIndex = new TreeMap<>();
     private final Map<Integer, Handover> handovers = new TreeMap<>();
 
@@ -44,7 +44,7 @@ final class Twins implements Agent {
     private long version = -1;
     private int settlementIndex;
 
-    Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder, Quirks quirks) {
+    Twins(Host host, Leaders leaders, Archive archive, Folder indexFolder, ShardTestHooks quirks) {
         historian = new Historian(host, archive, indexFolder);
         this.host = host;
         this.leaders = leaders;
@@ -108,7 +108,7 @@ final class Twins implements Agent {
 
     /** Placing a twin elsewhere deletes nothing, so it does not wait for a shard's record of orders. {@link Handover} does. */
     List<Integer> wholeIndexes() {
-        return indexesOf(service -> service.isLive() && !service.store().isMending());
+        return indexesOf(service -> service.isLive() && !service.store().isRepairing());
     }
 
     List<MemoryUse.Twin> sizes() {

@@ -12,17 +12,17 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import kestrel.audit.ClusterSurvey;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.bucket.BucketDisk;
 import kestrel.bucket.BucketSpec;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
-import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.Progress;
+import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.log.Archive;
 import kestrel.log.Cursor;
 import kestrel.operations.BackupShelf.Item;
@@ -64,7 +64,7 @@ public final class ArchivedBackups {
             throw new CommandException(site.folder.archiveDir() + " is not where a settlement twin archives;"
                     + " mount that storage, run this on a twin's host, or take a backup that stands alone with --to");
         }
-        if (archive instanceof HeirDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
+        if (archive instanceof RestoredArchiveDisk heir && heir.pendingFolders().contains(ArchivePlace.LEDGER)) {
             throw new CommandException("the archive has yet to copy the ledger from before the restore");
         }
         Instant now = Instant.now();
@@ -225,7 +225,7 @@ public final class ArchivedBackups {
                 .flatMap(backup -> twins.stream().flatMap(twin -> pins(twin, backup, Manifest.Part::end, hasOrderLog)))
                 .toList());
         site.await("funds to keep what follows the backup", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             Predicate<String> saves = member -> survey.processes().containsKey(member)
                     && site.remote
                             .call(member, MessageType.PIN_BACKUPS, pins.write(), Decoder::flag)
@@ -251,7 +251,7 @@ public final class ArchivedBackups {
                             Manifest.Part::start,
                             backup.orderPart().isPresent()))
                     .toList());
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             backup.fundsParts().stream()
                     .flatMap(part -> survey.copies(part.service()).stream())
                     .forEach(member ->
@@ -277,7 +277,7 @@ public final class ArchivedBackups {
     /** A server has no operator's key, so it asks the leader as a peer. */
     private static void announce(Site site, NoteBackup note) {
         site.await("funds to log the backup", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             boolean isNoted = survey.isOfStandby()
                     || survey.isAway(0)
                     || survey.wiring().venue().placement().backups().contains(note.ends());

@@ -32,7 +32,7 @@ import kestrel.protocol.operate.SplitPartition;
 import kestrel.replication.BatchCopies;
 import kestrel.replication.BatchReader;
 import kestrel.replication.FeedbackCursors;
-import kestrel.replication.Reliance;
+import kestrel.replication.PartitionDependencies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,11 +108,11 @@ final class ArchivedLogs {
             if (batch.begunHistory() != History.UNKNOWN) {
                 restores.put(batch.begunHistory(), new Beginning(stamp, entryStamp));
             }
-            long relied = batch.relies(Reliance.ALL);
+            long relied = batch.relies(PartitionDependencies.ALL);
             // Before its first word of this or its handover, the log may be of a release that said nothing of it.
             reliesOnAll = namesReliance || ordered ? Math.max(reliesOnAll, relied) : entryStamp;
-            namesReliance |= relied != Reliance.NONE;
-            reliesOnFirst = Math.max(reliesOnFirst, batch.relies(Reliance.FIRST));
+            namesReliance |= relied != PartitionDependencies.NONE;
+            reliesOnFirst = Math.max(reliesOnFirst, batch.relies(PartitionDependencies.FIRST));
             if (SliceReader.isHandover(batch.slice(transferLane))) {
                 ordered = true;
                 handoverStamp = entryStamp;

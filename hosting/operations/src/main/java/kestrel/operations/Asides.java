@@ -3,7 +3,7 @@ package kestrel.operations;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.Wiring;
@@ -18,10 +18,10 @@ public final class Asides {
 
     /** Returns once every twin is live again, keeping its input. */
     public static void setAside(Site site, String name) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         Wiring wiring = survey.wiring();
         int shard = shardOf(wiring, name);
-        for (Survey.Copy copy : survey.copies(wiring.service(shard))) {
+        for (ClusterSurvey.Copy copy : survey.copies(wiring.service(shard))) {
             if (!copy.status().deadEnd().isEmpty()) {
                 throw new CommandException("setting it aside would not help: on " + copy.process() + ", "
                         + copy.status().deadEnd());

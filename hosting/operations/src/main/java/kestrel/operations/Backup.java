@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.audit.ClusterSurvey;
 import kestrel.audit.Entries;
 import kestrel.audit.Overtaken;
-import kestrel.audit.Survey;
 import kestrel.audit.Unreadable;
 import kestrel.audit.Violation;
 import kestrel.client.ClientException;
@@ -119,7 +119,7 @@ public final class Backup {
     static Manifest copy(Site site, Path path, @Nullable Path earlier, @Nullable Disk archive) {
         List<Integer> present = new ArrayList<>();
         site.await("funds leaders", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             present.clear();
             present.addAll(survey.presentGroups());
             return Site.unless(survey.committedStamp(present) > 0, "a partition or the order log has none");
@@ -155,7 +155,7 @@ public final class Backup {
             // Every batch up to one stamp is a closed set: no result in it comes from a later batch of any partition.
             // It is asked for after the snapshots, since settlement's has passed entries that are later than its own
             // stamp.
-            Survey survey = site.remote.currentSurvey(present);
+            ClusterSurvey survey = site.remote.currentSurvey(present);
             long stamp = LongStream.concat(
                             backup.headers.values().stream().mapToLong(SnapshotHeader::stamp),
                             backup.wiring.groups().stream()
@@ -167,7 +167,7 @@ public final class Backup {
                 site.demand(stamp);
                 return Site.unless(site.survey().committedStamp(present) >= stamp, "one has no leader, or is behind");
             });
-            Survey after = site.survey();
+            ClusterSurvey after = site.survey();
             return backup.finish(
                     backup.wiring.groups().stream()
                             // An absent partition is read from the order log.
@@ -187,7 +187,7 @@ public final class Backup {
         return absent != null && absent.includes(service);
     }
 
-    static Survey.Copy furthest(Survey survey, String service) {
+    static ClusterSurvey.Copy furthest(ClusterSurvey survey, String service) {
         return survey.copies(service).stream()
                 .max(Comparator.comparingLong(copy -> copy.status().end()))
                 .orElseThrow(
@@ -208,7 +208,7 @@ public final class Backup {
 
     /** Takes each service's newest snapshot that is usable, after asking every process to trim nothing. */
     void fetchSnapshots(BiPredicate<String, SnapshotHeader> usable) {
-        Survey survey = site.holdLogs();
+        ClusterSurvey survey = site.holdLogs();
         Progress progress = new Progress("copying snapshots", survey.holders().size());
         for (String service : survey.holders().keySet()) {
             for (int attempt = 1; !headers.containsKey(service); attempt++) {
@@ -277,7 +277,7 @@ public final class Backup {
         if (archived != null && archived.fileEnd(Long.MAX_VALUE) >= needed.position()) {
             return needed;
         }
-        Survey.Copy twin = furthest(site.survey(), shard);
+        ClusterSurvey.Copy twin = furthest(site.survey(), shard);
         Cursor start = twin.status().start() == 0
                 ? Cursor.START
                 : site.remote
@@ -308,7 +308,7 @@ public final class Backup {
         }
     }
 
-    private void fetchSnapshot(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
+    private void fetchSnapshot(ClusterSurvey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
         boolean isThere = (absent != null && absent.includes(service))
                 ? absent.copySnapshot(service, path)
                 : fetchNewest(survey, service, usable);
@@ -324,10 +324,10 @@ public final class Backup {
     }
 
     /** Returns false if no copy has one that is usable. */
-    private boolean fetchNewest(Survey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
-        Survey.Copy holder = furthest(survey, service);
+    private boolean fetchNewest(ClusterSurvey survey, String service, BiPredicate<String, SnapshotHeader> usable) {
+        ClusterSurvey.Copy holder = furthest(survey, service);
         Snapshots.Kept best = null;
-        for (Survey.Copy copy : survey.copies(service)) {
+        for (ClusterSurvey.Copy copy : survey.copies(service)) {
             for (Snapshots.Kept kept : copy.status().snapshots()) {
                 if (usable.test(service, kept.header()) && (best == null || age(kept.header()) > age(best.header()))) {
                     best = kept;
@@ -445,7 +445,7 @@ public final class Backup {
         if (from.position() >= end) {
             return;
         }
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         furthest(survey, service);
         Progress progress = new Progress("reading " + service, end - from.position());
         try (Entries entries = site.remote.read(survey.copies(service), lane, from, Long.MAX_VALUE)) {

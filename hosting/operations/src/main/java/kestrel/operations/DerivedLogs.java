@@ -3,7 +3,7 @@ package kestrel.operations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.CommandException;
 import kestrel.log.Cursor;
 import kestrel.log.SnapshotHeader;
@@ -13,7 +13,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Encoder;
 
 /** The lanes' logs and the ledger, as witnesses of what funds had committed. Each is read from its furthest copy. */
-record DerivedLogs(Site site, Survey survey) {
+record DerivedLogs(Site site, ClusterSurvey survey) {
     private static final Comparator<SnapshotHeader> BY_END =
             Comparator.comparingLong(header -> header.output().position());
 
@@ -65,7 +65,7 @@ record DerivedLogs(Site site, Survey survey) {
 
     /** All that the copy still holds. */
     void readLane(int lane, Backup.Sink sink) {
-        Survey.Copy copy = Backup.furthest(survey, survey.wiring().service(lane));
+        ClusterSurvey.Copy copy = Backup.furthest(survey, survey.wiring().service(lane));
         Backup.read(
                 site,
                 survey.wiring().service(lane),
@@ -75,7 +75,7 @@ record DerivedLogs(Site site, Survey survey) {
                 sink);
     }
 
-    private Cursor logStart(Survey.Copy copy) {
+    private Cursor logStart(ClusterSurvey.Copy copy) {
         if (copy.status().start() == 0) {
             return Cursor.START;
         }

@@ -18,11 +18,11 @@ import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFile;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
-import kestrel.cluster.HeirDisk;
 import kestrel.cluster.HistoryFolders;
 import kestrel.cluster.InheritanceFile;
 import kestrel.cluster.InheritedFiles;
 import kestrel.cluster.Progress;
+import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.history.Checkpoints;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -78,12 +78,12 @@ final class EarlierRecord {
 
     /** Copies the latest so many bytes, and leaves the rest to the venue. Returns its archive. */
     Disk handTo(ClusterFolder folder, long bytes) {
-        HeirDisk heir = new HeirDisk(new ArchivePlace(folder).open(), folder.file(), inherited());
+        RestoredArchiveDisk heir = new RestoredArchiveDisk(new ArchivePlace(folder).open(), folder.file(), inherited());
         try {
-            List<HeirDisk> unfinished = archives.stream()
+            List<RestoredArchiveDisk> unfinished = archives.stream()
                     .map(InheritedFiles.Source::disk)
-                    .filter(HeirDisk.class::isInstance)
-                    .map(HeirDisk.class::cast)
+                    .filter(RestoredArchiveDisk.class::isInstance)
+                    .map(RestoredArchiveDisk.class::cast)
                     .toList();
             // The venue is told only of these archives, and not of those that they in turn were copying.
             heir.copyLatest(unfinished.isEmpty() ? bytes : Long.MAX_VALUE);
@@ -235,7 +235,7 @@ final class EarlierRecord {
         return new Segments(new Folder(archive, folder, saved.id()));
     }
 
-    /** Moves a log's origin back to the first file that it has inherited, or should have, so that its members check, mend and hand on those too. */
+    /** Moves a log's origin back to the first file that it has inherited, or should have, so that its members check, repair and hand on those too. */
     Origin earliest(Origin origin, Disk heir) {
         Segments files = files(heir, ServiceNames.funds(origin.partition()));
         Cursor first = files.starts().isEmpty()

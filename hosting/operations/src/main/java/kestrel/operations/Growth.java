@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
@@ -131,7 +131,7 @@ public final class Growth {
         return process;
     }
 
-    private static List<MoveTwin> movesFrom(String name, Survey survey) {
+    private static List<MoveTwin> movesFrom(String name, ClusterSurvey survey) {
         List<List<String>> twins =
                 new ArrayList<>(survey.wiring().venue().placement().twins());
         List<MoveTwin> moves = new ArrayList<>();
@@ -149,7 +149,7 @@ public final class Growth {
 
     /** Returns once the new twin is whole and the old one has been dropped. */
     public void move(String service, String from, String to) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         MoveTwin move = new MoveTwin(indexOf(survey.wiring(), service), from, to);
         List<String> holders = survey.wiring().twins(move.service());
         if (holders.size() > Placement.TWINS
@@ -240,7 +240,7 @@ public final class Growth {
     }
 
     /** One round, in which no lane moves twice. */
-    private static List<MoveTwin> evenOut(Survey survey) {
+    private static List<MoveTwin> evenOut(ClusterSurvey survey) {
         List<List<String>> twins =
                 new ArrayList<>(survey.wiring().venue().placement().twins());
         List<ProcessSpec> matching = candidates(survey, process -> process.role() == Role.MATCHING);
@@ -263,7 +263,7 @@ public final class Growth {
 
     /** To the process that is furthest from the twin that stays, and then least loaded. */
     private static Optional<MoveTwin> best(
-            Survey survey, List<List<String>> twins, int service, String from, List<ProcessSpec> candidates) {
+            ClusterSurvey survey, List<List<String>> twins, int service, String from, List<ProcessSpec> candidates) {
         List<String> holders = twins.get(service);
         ProcessSpec stayer = survey.wiring().spec().process(holders.get(1 - holders.indexOf(from)));
         return candidates.stream()
@@ -286,7 +286,7 @@ public final class Growth {
         return new Placement(twins).load(process);
     }
 
-    private static List<ProcessSpec> candidates(Survey survey, Predicate<ProcessSpec> wanted) {
+    private static List<ProcessSpec> candidates(ClusterSurvey survey, Predicate<ProcessSpec> wanted) {
         return survey.wiring().spec().processes().stream()
                 .filter(process -> process.enrolment().runsTwins()
                         && wanted.test(process)
@@ -315,7 +315,7 @@ public final class Growth {
         }
     }
 
-    private static void requireDone(MoveTwin move, Survey survey) {
+    private static void requireDone(MoveTwin move, ClusterSurvey survey) {
         List<String> holders = survey.wiring().twins(move.service());
         if (!holders.contains(move.to()) || holders.contains(move.from())) {
             throw new CommandException("a process stayed away during the move, so "
@@ -323,7 +323,7 @@ public final class Growth {
         }
     }
 
-    private Survey awaitMoves() {
+    private ClusterSurvey awaitMoves() {
         site.await(
                 "new twins to be whole",
                 () -> site.survey().wiring().venue().placement().twins().stream()

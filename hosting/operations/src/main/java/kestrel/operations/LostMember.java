@@ -3,7 +3,7 @@ package kestrel.operations;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.CommandException;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
@@ -55,7 +55,7 @@ final class LostMember {
      * may be cut off from those.
      */
     static void relocateByLog(Site site, ProcessSpec successor, Runnable log) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         List<String> survivors = survivors(survey, successor);
         for (String survivor : survivors) {
             site.await(
@@ -74,7 +74,7 @@ final class LostMember {
         }
     }
 
-    private static List<String> survivors(Survey survey, ProcessSpec successor) {
+    private static List<String> survivors(ClusterSurvey survey, ProcessSpec successor) {
         return survey.wiring().spec().members(successor.partition()).stream()
                 .filter(member -> !member.equals(successor.name()))
                 .toList();
@@ -88,7 +88,7 @@ final class LostMember {
     static void tellLeader(Site site, ProcessSpec process) {
         Encoder question = question(process, site.survey());
         site.await("funds to log the address", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             if (survey.wiring().venue().placement().enrolled().contains(process.enrolment())) {
                 return Optional.empty();
             }
@@ -99,7 +99,7 @@ final class LostMember {
         });
     }
 
-    private static Encoder question(ProcessSpec successor, Survey survey) {
+    private static Encoder question(ProcessSpec successor, ClusterSurvey survey) {
         Encoder question = new Encoder();
         Relocation.of(
                         successor.enrolment(),

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFile;
 import kestrel.cluster.CommandException;
@@ -42,14 +42,14 @@ final class OldSnapshots {
     record Found(@Nullable Folder folder, String path, SnapshotHeader header) {}
 
     private final Site site;
-    private final Survey survey;
+    private final ClusterSurvey survey;
     private final Wiring wiring;
     private final Folder archive;
     private final List<Folder> backups = new ArrayList<>();
     /** Of the backups that this site has taken in this history. Another's record may never have come here. */
     private final List<Manifest> own = new ArrayList<>();
 
-    OldSnapshots(Site site, Survey survey, @Nullable Path named) {
+    OldSnapshots(Site site, ClusterSurvey survey, @Nullable Path named) {
         this.site = site;
         this.survey = survey;
         wiring = survey.wiring();
@@ -188,7 +188,7 @@ final class OldSnapshots {
     /** A member gives entries only after a cursor whose chain is its own, so this also refuses a snapshot of another history. */
     private boolean isFollowed(int lane, SnapshotHeader header) {
         return survey.holders().keySet().stream().filter(ServiceNames::isFunds).allMatch(service -> {
-            List<Survey.Copy> members = survey.copies(service);
+            List<ClusterSurvey.Copy> members = survey.copies(service);
             return members.stream().anyMatch(member -> {
                 Cursor from = wiring.inputCursor(
                         lane, header, wiring.spec().process(member.process()).partition());

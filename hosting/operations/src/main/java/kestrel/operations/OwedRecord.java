@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.InheritedFiles;
-import kestrel.cluster.Stretches;
+import kestrel.cluster.PositionRanges;
 import kestrel.log.Archive;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -29,11 +29,11 @@ import kestrel.protocol.Encoder;
 record OwedRecord(String service, Inventory inventory, OptionalLong missingAt) {
     /** For a backup. No answer waits for an archive. */
     static Map<String, Inventory> inventories(Site site) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         Map<String, Inventory> all = new LinkedHashMap<>();
         for (String service : survey.holders().keySet()) {
             if (ServiceNames.isFunds(service) || ServiceNames.isShard(service)) {
-                for (Survey.Copy copy : survey.copies(service)) {
+                for (ClusterSurvey.Copy copy : survey.copies(service)) {
                     site.remote
                             .<Inventory>call(
                                     copy.process(),
@@ -76,7 +76,7 @@ record OwedRecord(String service, Inventory inventory, OptionalLong missingAt) {
 
     /** A hole is as old as the file after it. */
     private static OptionalLong firstHole(InheritedFiles old, String service, long from, long owedMicros) {
-        Stretches held = old.stretches(service);
+        PositionRanges held = old.stretches(service);
         SegmentCopies log = old.log(service);
         for (long at = held.endFrom(from); at < old.limit(service); ) {
             Long next = log.starts().higher(at);

@@ -11,16 +11,16 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.OneStopUpgrade;
 import kestrel.cluster.ProcessState;
 import kestrel.cluster.ThisMachine;
 import kestrel.pipeline.health.ProcessStatus;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -42,7 +42,7 @@ public final class Readiness {
     private static final long LAG_MICROS = 500_000;
 
     private final Site site;
-    private final Survey survey;
+    private final ClusterSurvey survey;
     private final Map<String, QuorumView> outlooks = new TreeMap<>();
     private final UnloggedPermits unlogged;
 
@@ -69,7 +69,7 @@ public final class Readiness {
 
     private static void await(Site site, String name, boolean stopsAtOnce) {
         ProcessSpec process = site.process(name);
-        Predicate<Wholeness> enough = enoughToLose(site, process);
+        Predicate<ReplicaIntegrity> enough = enoughToLose(site, process);
         UnloggedPermits unlogged = begin(site);
         site.await("the others to cover for " + name, () -> {
             Readiness now = new Readiness(site, unlogged);
@@ -87,12 +87,14 @@ public final class Readiness {
     }
 
     /** No part of a bucket goes with a process. But its host's folder may have what has yet to be moved there, unknown to any process. */
-    private static Predicate<Wholeness> enoughToLose(Site site, ProcessSpec process) {
+    private static Predicate<ReplicaIntegrity> enoughToLose(Site site, ProcessSpec process) {
         ArchivePlace place = new ArchivePlace(site.folder);
         if (place.bucket().isEmpty()) {
-            return Wholeness::isWhole;
+            return ReplicaIntegrity::isWhole;
         }
-        return ThisMachine.hosts(process) && !place.hasSegmentsInFolder() ? Wholeness::hasLog : Wholeness.WHOLE::equals;
+        return ThisMachine.hosts(process) && !place.hasSegmentsInFolder()
+                ? ReplicaIntegrity::hasLog
+                : ReplicaIntegrity.WHOLE::equals;
     }
 
     /**
@@ -115,7 +117,9 @@ public final class Readiness {
 
     private Optional<String> restartObstacle(ProcessSpec process) {
         return obstacle(process)
-                .or(() -> isLive(List.of(process.name())) ? dataObstacle(process, Wholeness::hasLog) : Optional.empty())
+                .or(() -> isLive(List.of(process.name()))
+                        ? dataObstacle(process, ReplicaIntegrity::hasLog)
+                        : Optional.empty())
                 .or(() -> leaseObstacle(process, true));
     }
 
@@ -223,7 +227,7 @@ public final class Readiness {
     }
 
     /** Both other members must be whole, or one other twin. A retired twin's files count until then too. */
-    private Optional<String> dataObstacle(ProcessSpec process, Predicate<Wholeness> enough) {
+    private Optional<String> dataObstacle(ProcessSpec process, Predicate<ReplicaIntegrity> enough) {
         if (process.role() == Role.FUNDS) {
             String service = ServiceNames.funds(process.partition());
             return flaws(service, process.name(), enough).stream().findFirst();
@@ -245,7 +249,7 @@ public final class Readiness {
     }
 
     /** A sentence for each copy that is not whole, but for that of one process. */
-    private List<String> flaws(String service, String leaver, Predicate<Wholeness> enough) {
+    private List<String> flaws(String service, String leaver, Predicate<ReplicaIntegrity> enough) {
         List<String> flaws = new ArrayList<>();
         for (String holder : survey.holders().getOrDefault(service, List.of())) {
             Optional<ServiceStatus> copy = Site.status(survey, holder).flatMap(status -> status.service(service));
@@ -372,7 +376,7 @@ public final class Readiness {
 
     private Optional<String> twinObstacle(String name, int index) {
         String service = survey.wiring().service(index);
-        List<Survey.Copy> live = survey.copies(service).stream()
+        List<ClusterSurvey.Copy> live = survey.copies(service).stream()
                 .filter(copy -> copy.status().live())
                 .toList();
         return live.stream()
@@ -382,7 +386,7 @@ public final class Readiness {
                 .map(_ -> service + " has no other twin that is live and caught up");
     }
 
-    private boolean covers(Survey.Copy other, Survey.Copy own, int index) {
+    private boolean covers(ClusterSurvey.Copy other, ClusterSurvey.Copy own, int index) {
         return !other.equals(own)
                 && Stamp.micros(own.status().watermark())
                                 - Stamp.micros(other.status().watermark())

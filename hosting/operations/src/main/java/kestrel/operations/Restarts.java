@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -92,7 +92,7 @@ public final class Restarts {
      * would take the cores of those that cover for them.
      */
     private static Collection<List<String>> inTurns(Site site, List<ProcessSpec> processes) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         boolean spread = survey.wiring().spec().isSpread();
         Map<Turn, List<String>> turns =
                 new TreeMap<>(Comparator.comparing(Turn::rank).thenComparing(Turn::group));
@@ -103,7 +103,7 @@ public final class Restarts {
         return turns.values();
     }
 
-    private static Rank rank(Site site, Survey survey, ProcessSpec process) {
+    private static Rank rank(Site site, ClusterSurvey survey, ProcessSpec process) {
         if (site.cluster.processes().pid(process.name()).isEmpty()) {
             return Rank.DOWN;
         } else if (process.role() != Role.FUNDS) {
@@ -128,7 +128,7 @@ public final class Restarts {
     }
 
     private static Optional<String> tryHandOver(Site site, int partition, String old, String successor) {
-        Survey survey = site.survey();
+        ClusterSurvey survey = site.survey();
         String leader = Site.leader(survey, partition).orElse("");
         if (leader.isEmpty()) {
             return Optional.of("the partition has no leader");

@@ -15,8 +15,8 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import kestrel.audit.ClusterSurvey;
 import kestrel.audit.Overtaken;
-import kestrel.audit.Survey;
 import kestrel.audit.Violation;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
@@ -68,7 +68,7 @@ public final class Salvage {
     }
 
     private final Site site;
-    private final Survey survey;
+    private final ClusterSurvey survey;
     private final Wiring wiring;
     private final DerivedLogs derived;
     private final List<Damaged> damaged = new ArrayList<>();
@@ -104,7 +104,7 @@ public final class Salvage {
                         site.remote.inspect(inspector -> inspector.venue() != null),
                         "none has; start the one that survives"));
         site.await("a copy of every service", () -> {
-            Survey now = site.survey();
+            ClusterSurvey now = site.survey();
             return now.holders().keySet().stream()
                     .filter(service -> now.copies(service).isEmpty())
                     .findFirst()
@@ -192,13 +192,13 @@ public final class Salvage {
 
     private Prefix examine(int partition) {
         String service = ServiceNames.funds(partition);
-        Survey.Copy best = Backup.furthest(survey, service);
+        ClusterSurvey.Copy best = Backup.furthest(survey, service);
         if (Site.leader(survey, partition).isPresent()) {
             return new Prefix(best.status().end(), List.of());
         }
         List<String> holders = survey.copies(service).stream()
                 .filter(copy -> copy.status().end() > 0)
-                .map(Survey.Copy::process)
+                .map(ClusterSurvey.Copy::process)
                 .toList();
         if (holders.isEmpty()) {
             throw new CommandException("no log of " + service + " survives; restore a backup instead");
@@ -541,7 +541,7 @@ public final class Salvage {
     }
 
     private void requireStart(String service) {
-        List<Survey.Copy> copies = survey.copies(service);
+        List<ClusterSurvey.Copy> copies = survey.copies(service);
         boolean hasSnapshot = copies.stream()
                 .flatMap(copy -> copy.status().snapshots().stream())
                 .anyMatch(kept -> isKept(service, kept.header()));
@@ -551,7 +551,7 @@ public final class Salvage {
         }
     }
 
-    private static Cursor ownStart(Survey.Copy copy) {
+    private static Cursor ownStart(ClusterSurvey.Copy copy) {
         List<Snapshots.Kept> snapshots = copy.status().snapshots();
         return snapshots.isEmpty() ? Cursor.START : snapshots.getLast().header().output();
     }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import kestrel.audit.ClusterSurvey;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Cursor;
 import kestrel.log.Folder;
@@ -30,7 +30,7 @@ import kestrel.state.DerivedMachine;
 import kestrel.state.Memory;
 
 /** Replays a shard of a damaged cluster over the parts of the funds logs that survive, up to a stamp. */
-record ShardAtCut(Site site, Survey survey, List<Prefix> prefixes, long cut) {
+record ShardAtCut(Site site, ClusterSurvey survey, List<Prefix> prefixes, long cut) {
     /** @param keptStamp no later snapshot is used */
     BegunWork begunWork(int shard, long keptStamp) {
         AtomicBoolean goesOn = new AtomicBoolean();
@@ -101,7 +101,7 @@ record ShardAtCut(Site site, Survey survey, List<Prefix> prefixes, long cut) {
     }
 
     private Restored<DerivedMachine> fetch(
-            Survey.Copy holder, long snapshot, Function<Memory, DerivedMachine> machines) {
+            ClusterSurvey.Copy holder, long snapshot, Function<Memory, DerivedMachine> machines) {
         Path scratch = RemoteCluster.newScratchFolder();
         try {
             Folder folder = new Folder(

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import kestrel.audit.Patience;
+import kestrel.audit.ClusterSurvey;
+import kestrel.audit.ProgressTimeout;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -76,7 +76,7 @@ public final class ShardRebuild {
         }
         List<Integer> lost = new ArrayList<>();
         site.await("the twins to say whether they can catch up", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             lost.clear();
             asked.stream().filter(lane -> !trades(survey, lane)).forEach(lost::add);
             return lost.stream()
@@ -117,7 +117,7 @@ public final class ShardRebuild {
             }
         }
         site.await("the twins to take their snapshots", () -> {
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             List<String> lacking = new ArrayList<>();
             seeds.forEach((lane, seed) -> twins(survey, lane).stream()
                     .filter(twin -> !twin.status().live() && !has(twin, seed))
@@ -133,7 +133,7 @@ public final class ShardRebuild {
     private void replay(List<Integer> lanes) {
         Encoder wanted = new Encoder().list(lanes, (lane, out) -> out.varint(lane));
         Progress progress = new Progress("replaying the archive", 0);
-        Patience patience = new Patience(site.timeout());
+        ProgressTimeout patience = new ProgressTimeout(site.timeout());
         while (true) {
             // Each time, since a member may have restarted.
             site.remote.inspect(inspector -> {
@@ -142,7 +142,7 @@ public final class ShardRebuild {
                         .forEach(member -> inspector.tell(member.name(), MessageType.SERVE_ARCHIVE, wanted));
                 return true;
             });
-            Survey survey = site.survey();
+            ClusterSurvey survey = site.survey();
             List<Integer> behind =
                     lanes.stream().filter(lane -> !trades(survey, lane)).toList();
             if (behind.isEmpty()) {
@@ -163,7 +163,7 @@ public final class ShardRebuild {
     }
 
     /** A later snapshot, as from a rebuild that was interrupted, counts only with a log that reaches as far back. */
-    private static boolean has(Survey.Copy twin, Snapshots seed) {
+    private static boolean has(ClusterSurvey.Copy twin, Snapshots seed) {
         SnapshotHeader wanted = seed.kept().getLast().header();
         boolean reachesBack = twin.status().wholeness().hasLog()
                 && twin.status().start() <= wanted.output().position();
@@ -172,17 +172,17 @@ public final class ShardRebuild {
                 .anyMatch(kept -> kept.equals(wanted) || (reachesBack && Backup.age(kept) > Backup.age(wanted)));
     }
 
-    private boolean isAtDeadEnd(Survey survey, int lane) {
-        List<Survey.Copy> twins = twins(survey, lane);
+    private boolean isAtDeadEnd(ClusterSurvey survey, int lane) {
+        List<ClusterSurvey.Copy> twins = twins(survey, lane);
         return !twins.isEmpty()
                 && twins.stream().noneMatch(twin -> twin.status().deadEnd().isEmpty());
     }
 
-    private boolean trades(Survey survey, int lane) {
+    private boolean trades(ClusterSurvey survey, int lane) {
         return twins(survey, lane).stream().anyMatch(twin -> twin.status().live());
     }
 
-    private List<Survey.Copy> twins(Survey survey, int lane) {
+    private List<ClusterSurvey.Copy> twins(ClusterSurvey survey, int lane) {
         return survey.copies(wiring.service(lane));
     }
 }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import kestrel.audit.Patience;
+import kestrel.audit.ClusterSurvey;
+import kestrel.audit.ProgressTimeout;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.Cluster;
@@ -106,8 +106,8 @@ public final class Site implements AutoCloseable {
     }
 
     /** Has every process that answers trim nothing until the site is closed. */
-    Survey holdLogs() {
-        Survey survey = survey();
+    ClusterSurvey holdLogs() {
+        ClusterSurvey survey = survey();
         return remote.inspect(inspector -> {
             survey.processes().keySet().forEach(inspector::hold);
             return survey;
@@ -122,7 +122,7 @@ public final class Site implements AutoCloseable {
         });
     }
 
-    Survey survey() {
+    ClusterSurvey survey() {
         return remote.survey();
     }
 
@@ -152,7 +152,7 @@ public final class Site implements AutoCloseable {
 
     static void await(String goal, Duration timeout, Supplier<Optional<String>> obstacle) {
         Progress progress = new Progress("waiting for " + goal, 0);
-        Patience patience = new Patience(timeout);
+        ProgressTimeout patience = new ProgressTimeout(timeout);
         for (Optional<String> found = obstacle.get(); found.isPresent(); found = obstacle.get()) {
             progress.update(found.get());
             if (!patience.waitMore("")) {
@@ -166,14 +166,14 @@ public final class Site implements AutoCloseable {
         return holds ? Optional.empty() : Optional.of(obstacle);
     }
 
-    static Optional<String> leader(Survey survey, int partition) {
+    static Optional<String> leader(ClusterSurvey survey, int partition) {
         return survey.wiring().spec().members(partition).stream()
                 .filter(member ->
                         status(survey, member).filter(ProcessStatus::leader).isPresent())
                 .findFirst();
     }
 
-    static Optional<ProcessStatus> status(Survey survey, String process) {
+    static Optional<ProcessStatus> status(ClusterSurvey survey, String process) {
         return Optional.ofNullable(survey.processes().get(process));
     }
 }

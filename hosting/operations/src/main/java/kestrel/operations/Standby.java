@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import kestrel.audit.Patience;
+import kestrel.audit.ProgressTimeout;
 import kestrel.client.ClientException;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
@@ -59,7 +59,7 @@ public final class Standby {
 
     /** For a standby: returns how it stands once it is ready and keeps up, or has had the time to be. */
     public SitesView settle() {
-        Patience patience = new Patience(CATCHING_UP);
+        ProgressTimeout patience = new ProgressTimeout(CATCHING_UP);
         SitesView now = view();
         while (follows(now) && now.best().hearsOtherSite() && !now.keepsUp() && patience.waitMore("")) {
             now = view();

@@ -3,7 +3,7 @@ package kestrel.operations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import kestrel.audit.Survey;
+import kestrel.audit.ClusterSurvey;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.StopRequest;
 import kestrel.protocol.Encoder;
@@ -19,11 +19,11 @@ final class StopPermit {
     static final Duration TERM = Duration.ofSeconds(90);
 
     private final Site site;
-    private final Survey survey;
+    private final ClusterSurvey survey;
     private final List<StopLease> logged;
     private final List<StopLease> lapsed;
 
-    StopPermit(Site site, Survey survey) {
+    StopPermit(Site site, ClusterSurvey survey) {
         this.site = site;
         this.survey = survey;
         logged = survey.wiring().venue().placement().stopLeases();

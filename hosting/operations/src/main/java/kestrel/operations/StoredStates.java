@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.audit.AuditReport;
+import kestrel.audit.ClusterSurvey;
 import kestrel.audit.RemoteCluster;
-import kestrel.audit.Survey;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -26,13 +26,13 @@ public final class StoredStates {
         AuditReport all = report;
         try (RemoteCluster remote = new RemoteCluster(folder.spec())) {
             all = all.withViolations(damaged(folder));
-            Survey survey = remote.survey();
+            ClusterSurvey survey = remote.survey();
             ArchiveUsers users = new ArchiveUsers(
                     remote,
                     folder,
                     survey.holders().keySet().stream()
                             .flatMap(service -> survey.copies(service).stream())
-                            .map(Survey.Copy::process)
+                            .map(ClusterSurvey.Copy::process)
                             .distinct()
                             .toList());
             if (!users.leftBehind().isEmpty()) {
@@ -69,7 +69,7 @@ public final class StoredStates {
     }
 
     /** One twin's process for each host. */
-    private static Collection<String> withOtherArchives(Survey survey, ArchiveUsers users) {
+    private static Collection<String> withOtherArchives(ClusterSurvey survey, ArchiveUsers users) {
         Map<String, String> byHost = new TreeMap<>();
         survey.wiring().venue().placement().twins().stream()
                 .flatMap(List::stream)

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
-import kestrel.cluster.HeirDisk;
 import kestrel.cluster.Layout;
+import kestrel.cluster.RestoredArchiveDisk;
 import kestrel.history.Checkpoints;
 import kestrel.log.Block;
 import kestrel.log.Cursor;
@@ -364,8 +364,8 @@ class EarlierRecordTest {
         return heir;
     }
 
-    private HeirDisk heirsArchive() {
-        return (HeirDisk) new ArchivePlace(heir()).open();
+    private RestoredArchiveDisk heirsArchive() {
+        return (RestoredArchiveDisk) new ArchivePlace(heir()).open();
     }
 
     private void write(String archive, String log, int entries, int tag) {

@@ -43,7 +43,7 @@ final class Admission {
     }
 
     final IntToLongFunction backlogs;
-    final StraightPath straightPath;
+    final FastPath straightPath;
 
     private final FundsState state;
     private final LeaderContext context;
@@ -76,7 +76,7 @@ final class Admission {
         this.recorder = recorder;
         this.outbox = outbox;
         this.capacity = capacity;
-        straightPath = new StraightPath(state, context, this, receipts, removals, capacity, sweeps);
+        straightPath = new FastPath(state, context, this, receipts, removals, capacity, sweeps);
         quotes = new QuoteAdmission(state, this, recorder, capacity);
     }
 

@@ -77,19 +77,19 @@ enum Change {
     TIMER_STOPPED(1),
     /** Key tag, name, writer. */
     TAPE_OPENED(3),
-    /** Tape, bytes. */
+    /** Session store, bytes. */
     TAPE_APPENDED(0),
-    /** Tape, its start. */
+    /** Session store, its start. */
     TAPE_SEALED(2),
-    /** Tape. */
+    /** Session store. */
     TAPE_REMOVED(1),
     /** The version of the rules that hold from here. Every lane's slice starts with it too. */
     RULES_BEGUN(1),
     /** Order, the tag of the key whose share it takes. Follows its acceptance. */
     ORDER_CHARGED(2),
-    /** Tape, the time, whether its session is idle. */
+    /** Session store, the time, whether its session is idle. */
     TAPE_USED(3),
-    /** Tape, which goes to make room. */
+    /** Session store, which goes to make room. */
     TAPE_EVICTED(1),
     /** How many of the oldest finished receipts, and their date. */
     RECEIPTS_FILED(2),
@@ -161,7 +161,7 @@ enum Change {
     ACCOUNT_CHARGED(1),
     /** The key whose deposit or order may open one of the last balances, the account, the asset. */
     BALANCE_CHARGED(3),
-    /** Tape, the length up to which room is kept for it. */
+    /** Session store, the length up to which room is kept for it. */
     TAPE_CLAIMED(2),
     /** Order, the stop price at which it waits or zero. */
     STOP_PRICE_SET(2),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes from shard logs and the ledger what concerns this partition's accounts, and writes it as {@link Effect}s. */
 final class EffectWriter implements FeedbackReducer {
     private final int partition;
-    private final Heirs heirs;
+    private final SplitInFlight heirs;
     private final Encoder out = new Encoder(4096);
     private final Decoder written = new Decoder();
     private final ResultReader results = new ResultReader();
@@ -61,7 +61,7 @@ final class EffectWriter implements FeedbackReducer {
     private final long[] earlierLeft;
 
     EffectWriter(FundsState state) {
-        heirs = new Heirs(state);
+        heirs = new SplitInFlight(state);
         partition = state.partition;
         listing = state.listing();
         earlierLeft = new long[listing.lanes()];

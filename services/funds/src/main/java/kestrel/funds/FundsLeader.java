@@ -14,7 +14,7 @@ import kestrel.funds.calls.OperatorActions;
 import kestrel.funds.calls.OrderFinder;
 import kestrel.funds.calls.ReadQueues;
 import kestrel.funds.calls.ReversalSteps;
-import kestrel.funds.calls.TapeCalls;
+import kestrel.funds.calls.SessionStoreCalls;
 import kestrel.funds.calls.TransferRequests;
 import kestrel.funds.payouts.PayoutRecorder;
 import kestrel.funds.payouts.Rebooking;
@@ -31,8 +31,8 @@ import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.protocol.funds.TapeCall;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.funds.SessionStoreCall;
+import kestrel.protocol.payout.WitnessRequest;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
@@ -60,7 +60,7 @@ final class FundsLeader implements Leadership {
     private final RepeatCheck receipts;
     private final DisconnectTimers timers;
     private final KeyOrders keyOrders;
-    private final TapeCalls tapes;
+    private final SessionStoreCalls sessionStores;
     private final AccountCalls accounts;
     private final Throttles throttles;
     private final Prompts prompts;
@@ -126,7 +126,7 @@ final class FundsLeader implements Leadership {
         reads = new BalanceReads(state, outbox, barriers, waiters, readQueues);
         timers = new DisconnectTimers(state, context, recorder, outbox, removals, queues, sessions, waiters);
         takeover = new Takeover(state, removals, timers, waiters);
-        tapes = new TapeCalls(state, context, recorder, capacity);
+        sessionStores = new SessionStoreCalls(state, context, recorder, capacity);
         accounts = new AccountCalls(state, context, outbox, barriers, waiters, readQueues, finder, timers);
         transfers = new TransferRequests(
                 state, context, recorder, outbox, barriers, waiters, capacity, room, ledger, payouts);
@@ -167,7 +167,7 @@ final class FundsLeader implements Leadership {
                 case Call.Attach attach -> sessions.attach(caller, envelope, throttles.of(envelope), attach);
                 case Call.Close close -> sessions.close(caller, envelope.keyTag(), close);
                 case Call.LiftFence lift -> sessions.liftFence(caller, envelope.keyTag(), lift);
-                case Call.RequireTape need ->
+                case Call.RequireSessionStore need ->
                     sessions.interrupt(caller, envelope.keyTag(), need.session(), need.epoch());
                 case Call.CancelKeyOrders call ->
                     limited(
@@ -205,7 +205,7 @@ final class FundsLeader implements Leadership {
                     });
                 case Call.Rebook call ->
                     limited(caller, envelope, call.callId(), () -> rebooking.answer(caller, envelope, call));
-                case TapeCall call -> outbox.reply(caller, tapes.answer(caller, call));
+                case SessionStoreCall call -> outbox.reply(caller, sessionStores.answer(caller, call));
                 case Call.Transfers chunk -> transfer(caller, envelope, chunk, () -> false);
                 case Call.SessionTransfers(long session, Call.Transfers chunk) ->
                     transfer(caller, envelope, chunk, () -> sessions.isDisplaced(caller, session));
@@ -216,11 +216,11 @@ final class FundsLeader implements Leadership {
 
     /** A FIX session sends these between every few requests. They depend on none, so those can go on gathering. */
     private boolean passesRequests(Caller caller, Call call) {
-        if (call instanceof TapeCall.Append append) {
-            outbox.reply(caller, tapes.answer(caller, append));
+        if (call instanceof SessionStoreCall.Append append) {
+            outbox.reply(caller, sessionStores.answer(caller, append));
             return true;
         }
-        return call instanceof Call.RequireTape need && tapes.meets(caller.keyTag(), need);
+        return call instanceof Call.RequireSessionStore need && sessionStores.meets(caller.keyTag(), need);
     }
 
     @Override
@@ -270,7 +270,7 @@ final class FundsLeader implements Leadership {
     }
 
     @Override
-    public void onWitness(WitnessErrand.Report report) {
+    public void onWitness(WitnessRequest.Report report) {
         sessions.flush();
         payouts.onReport(report);
         freezer.follow();

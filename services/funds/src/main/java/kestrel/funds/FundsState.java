@@ -28,10 +28,10 @@ import kestrel.funds.tables.RecentFills;
 import kestrel.funds.tables.Reopening;
 import kestrel.funds.tables.Restrictions;
 import kestrel.funds.tables.RetiredKeys;
+import kestrel.funds.tables.SessionStores;
 import kestrel.funds.tables.Sessions;
 import kestrel.funds.tables.Stakes;
 import kestrel.funds.tables.StopPrices;
-import kestrel.funds.tables.Tapes;
 import kestrel.funds.tables.TermsIndex;
 import kestrel.funds.tables.TransferBatches;
 import kestrel.protocol.Action;
@@ -106,7 +106,7 @@ public final class FundsState {
     public final CancelTimers timers;
     public final Fences fences;
     public final KeyNumbers keyNumbers;
-    public final Tapes tapes;
+    public final SessionStores sessionStores;
 
     /** Of the orders for which no removal has been sent, by account and client order id. */
     final Deadlines expiries;
@@ -161,7 +161,7 @@ public final class FundsState {
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
         keyNumbers = new KeyNumbers(memory.addedIn(Rulebook.V0_3));
-        tapes = new Tapes(memory);
+        sessionStores = new SessionStores(memory);
         expiries = new Deadlines(memory);
         inheritance = new Inheritance(memory.addedIn(Rulebook.V0_4), lanes);
         quotes = new QuoteState(memory.addedIn(Rulebook.V0_6), this);

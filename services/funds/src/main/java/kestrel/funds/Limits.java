@@ -129,8 +129,8 @@ public record Limits(
         return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers / 4);
     }
 
-    /** The room for all tapes, which comes out of the heap's spare part. */
-    public long tapeBytes() {
+    /** The room for all session stores, which comes out of the heap's spare part. */
+    public long sessionStoreBytes() {
         return rememberedAnswers * 64;
     }
 

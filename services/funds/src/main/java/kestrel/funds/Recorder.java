@@ -320,40 +320,40 @@ public final class Recorder {
         return state.timers.start(keyTag, name, account, timeoutMillis);
     }
 
-    public int openTape(long keyTag, long name, long writer) {
+    public int openSessionStore(long keyTag, long name, long writer) {
         Change.TAPE_OPENED.start(body).varint(keyTag).varint(name).varint(writer);
-        return state.tapes.open(keyTag, name, writer);
+        return state.sessionStores.open(keyTag, name, writer);
     }
 
-    public void appendToTape(int tape, Decoder bytes) {
-        Change.TAPE_APPENDED.start(body).varint(tape).varint(bytes.remaining());
+    public void appendToSessionStore(int sessionStore, Decoder bytes) {
+        Change.TAPE_APPENDED.start(body).varint(sessionStore).varint(bytes.remaining());
         body.raw(bytes.array(), bytes.offset(), bytes.remaining());
-        state.tapes.append(tape, bytes);
+        state.sessionStores.append(sessionStore, bytes);
     }
 
-    public void sealTape(int tape, long start) {
-        Change.TAPE_SEALED.start(body).varint(tape).varint(start);
-        state.tapes.seal(tape, start);
+    public void sealSessionStore(int sessionStore, long start) {
+        Change.TAPE_SEALED.start(body).varint(sessionStore).varint(start);
+        state.sessionStores.seal(sessionStore, start);
     }
 
-    public void noteTapeUse(int tape, long micros, boolean idle) {
-        Change.TAPE_USED.start(body).varint(tape).varint(micros).varint(idle ? 1 : 0);
-        state.tapes.noteUse(tape, micros, idle);
+    public void noteSessionStoreUse(int sessionStore, long micros, boolean idle) {
+        Change.TAPE_USED.start(body).varint(sessionStore).varint(micros).varint(idle ? 1 : 0);
+        state.sessionStores.noteUse(sessionStore, micros, idle);
     }
 
-    public void claimForTape(int tape, long bytes) {
-        Change.TAPE_CLAIMED.start(body).varint(tape).varint(bytes);
-        state.tapes.setClaim(tape, bytes);
+    public void claimForSessionStore(int sessionStore, long bytes) {
+        Change.TAPE_CLAIMED.start(body).varint(sessionStore).varint(bytes);
+        state.sessionStores.setClaim(sessionStore, bytes);
     }
 
-    public void evictTape(int tape) {
-        Change.TAPE_EVICTED.start(body).varint(tape);
-        state.tapes.evict(tape);
+    public void evictSessionStore(int sessionStore) {
+        Change.TAPE_EVICTED.start(body).varint(sessionStore);
+        state.sessionStores.evict(sessionStore);
     }
 
-    public void removeTape(int tape) {
-        Change.TAPE_REMOVED.start(body).varint(tape);
-        state.tapes.remove(tape);
+    public void removeSessionStore(int sessionStore) {
+        Change.TAPE_REMOVED.start(body).varint(sessionStore);
+        state.sessionStores.remove(sessionStore);
     }
 
     public void advanceTimer(int timer, long generation, long timeoutMillis, long sessionId) {

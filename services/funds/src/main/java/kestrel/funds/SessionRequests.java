@@ -27,7 +27,7 @@ public final class SessionRequests {
     private final Recorder recorder;
     private final Outbox outbox;
     private final Admission admission;
-    private final StraightPath straightPath;
+    private final FastPath straightPath;
     private final RequestQueues queues;
     private final Capacity capacity;
     private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
@@ -42,8 +42,8 @@ public final class SessionRequests {
     private int runCount;
     private int requestCount;
 
-    /** Whether {@link StraightPath#isCalm} holds for the rest of the group. */
-    private boolean isCalm;
+    /** Whether {@link FastPath#canUseFastPath} holds for the rest of the group. */
+    private boolean canUseFastPath;
 
     /** A run of requests, or the part of it that is in the group. */
     private static final class Run {
@@ -195,7 +195,7 @@ public final class SessionRequests {
     void flush() {
         if (runCount > 0) {
             prefetch.fetch();
-            isCalm = straightPath.isCalm(requestCount);
+            canUseFastPath = straightPath.canUseFastPath(requestCount);
             for (int i = 0; i < runCount; i++) {
                 decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
             }
@@ -261,9 +261,9 @@ public final class SessionRequests {
                 continue;
             }
             boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
-            if (!isCalm || !isNew || isFenced || !goesStraight(from, request, i)) {
+            if (!canUseFastPath || !isNew || isFenced || !goesStraight(from, request, i)) {
                 onRequest(from, run.sender, request);
-                isCalm = isCalm && straightPath.isCalm(requestCount - i);
+                canUseFastPath = canUseFastPath && straightPath.canUseFastPath(requestCount - i);
             }
         }
         answerRoom.enforceLimit(keyTag);

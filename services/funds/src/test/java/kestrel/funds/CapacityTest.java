@@ -114,7 +114,7 @@ class CapacityTest extends Story {
     /** One key's share, with the backlog of a 10-second outage on top. The smaller heap is a 16 GiB machine's. */
     @ParameterizedTest
     @CsvSource({"25, 600000", "11, 300000"})
-    void theDoorsRatesFitTheShortestWindowOfRequestsMarkedOnce(long heapGib, long perSecond) {
+    void theApisRatesFitTheShortestWindowOfRequestsMarkedOnce(long heapGib, long perSecond) {
         assertThat(Limits.DEFAULT.fitting(heapGib * GIB).receiptBytes() * 8 / 9 / ReceiptFile.USUAL_BYTES)
                 .isGreaterThan(perSecond * (Fate.MIN_WINDOW_SECONDS + 2 + 10));
     }

@@ -17,7 +17,7 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.client.ReportCursor;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 import kestrel.state.FeedbackReducer;
 import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeGroup implements LeaderContext {
     boolean needsWitness;
     FakeWitness witness = new FakeWitness();
-    private @Nullable WitnessErrand errand;
+    private @Nullable WitnessRequest errand;
 
     record Sealed(long stamp, List<Decoder> slices, Decoder body) implements ReplicatedMachine.Batch {
         @Override
@@ -186,14 +186,14 @@ final class FakeGroup implements LeaderContext {
     }
 
     @Override
-    public void askWitness(WitnessErrand asked) {
+    public void askWitness(WitnessRequest asked) {
         errand = asked;
         sealRequested = true;
     }
 
     /** Runs the leader's errand, if it has one that may leave. Returns whether it did. */
     boolean visitWitness() {
-        WitnessErrand due = errand;
+        WitnessRequest due = errand;
         if (due == null || wantsSeal() || witness.hangs) {
             return false;
         }

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 
 /** Payout logs in memory, which several venues may share. An append succeeds only right behind the errand's cursor. */
 final class FakeWitness {
@@ -20,7 +20,7 @@ final class FakeWitness {
 
     private final Map<String, TreeMap<Long, PayoutRecord>> places = new HashMap<>();
 
-    Report run(WitnessErrand errand) {
+    Report run(WitnessRequest errand) {
         if (away) {
             return Report.failed("no mount");
         }

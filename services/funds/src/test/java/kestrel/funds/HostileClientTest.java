@@ -30,7 +30,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.funds.FillsMark;
 import kestrel.protocol.funds.RequestRun;
-import kestrel.protocol.funds.TapeCall;
+import kestrel.protocol.funds.SessionStoreCall;
 import kestrel.protocol.operate.AddPartition;
 import kestrel.protocol.operate.BringBack;
 import kestrel.protocol.operate.CallOffPartition;
@@ -160,8 +160,8 @@ class HostileClientTest {
                                     0),
                             new Call.LiftFence(client.session, client.epoch, number(3)),
                             new Call.CancelKeyOrders(1, key.id()),
-                            new TapeCall.Open(1, number(2), number(2), number(2), 0),
-                            new TapeCall.Read(1, number(2), number(9), number(9))))
+                            new SessionStoreCall.Open(1, number(2), number(2), number(2), 0),
+                            new SessionStoreCall.Read(1, number(2), number(9), number(9))))
                     .write(out);
             return out;
         }

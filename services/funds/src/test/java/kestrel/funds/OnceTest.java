@@ -192,7 +192,7 @@ class OnceTest extends Story {
     }
 
     @Test
-    void aPairThatOnlyTheDoorLacksIsNotRejected() {
+    void aPairThatOnlyTheApiLacksIsNotRejected() {
         String name = Objects.requireNonNull(group.machine().venue())
                 .listing()
                 .pairs()

@@ -410,7 +410,7 @@ class OperatorTest extends Story {
     }
 
     @Test
-    void aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreMended() {
+    void aPairThatAnEarlierReleaseListedWithOverchargingFeesTakesOnlyCancelsUntilTheyAreRepaired() {
         answers(buy(1, ETH_USD, 10, 1));
         List<Asset> assets = new ArrayList<>(venue.listing.assets());
         assets.set(ETH, new Asset(ETH, "ETH", 0));

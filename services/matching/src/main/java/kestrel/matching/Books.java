@@ -104,7 +104,7 @@ final class Books {
     }
 
     int traits(int order) {
-        return Halves.high(orders.get(order, PLACE)) & ~INDEXED;
+        return IntPair.high(orders.get(order, PLACE)) & ~INDEXED;
     }
 
     /** Whether it is a quote's. */
@@ -181,8 +181,8 @@ final class Books {
         int level = levels.findOrInsert(ladder, Levels.rank(side, price));
         int last = levels.append(level, ladder, order, open);
         long row = orders.edit(order);
-        setField(row, NEIGHBOURS, Halves.of(last, NONE));
-        setField(row, PLACE, Halves.of(traits, level));
+        setField(row, NEIGHBOURS, IntPair.of(last, NONE));
+        setField(row, PLACE, IntPair.of(traits, level));
         setField(row, TOTAL, total);
         setField(row, OPEN, open);
         setNext(last, order);
@@ -191,7 +191,7 @@ final class Books {
     /** Has {@link #ownFront} and {@link #cameBefore} know of the order, for as long as it keeps its place. */
     void index(int order) {
         if (!isIndexed(order)) {
-            Halves.setHigh(orders, order, PLACE, traits(order) | INDEXED);
+            IntPair.setHigh(orders, order, PLACE, traits(order) | INDEXED);
             int ladder = Levels.ladder(pair(order), side(order));
             own.add(order, account(order), ladder, rank(order));
             if (firm(order) != 0) {
@@ -252,11 +252,11 @@ final class Books {
     // These two take NONE too, whose record stays zero.
 
     private void setNext(int order, int next) {
-        Halves.setLow(orders, order, NEIGHBOURS, next & ~Halves.ifNone(order));
+        IntPair.setLow(orders, order, NEIGHBOURS, next & ~IntPair.ifNone(order));
     }
 
     private void setPrevious(int order, int previous) {
-        Halves.setHigh(orders, order, NEIGHBOURS, previous & ~Halves.ifNone(order));
+        IntPair.setHigh(orders, order, NEIGHBOURS, previous & ~IntPair.ifNone(order));
     }
 
     private void unindex(int order) {
@@ -272,7 +272,7 @@ final class Books {
     }
 
     private boolean isIndexed(int order) {
-        return (Halves.high(orders.get(order, PLACE)) & INDEXED) != 0;
+        return (IntPair.high(orders.get(order, PLACE)) & INDEXED) != 0;
     }
 
     private int firstOf(int level) {
@@ -280,14 +280,14 @@ final class Books {
     }
 
     int level(int order) {
-        return Halves.low(orders.get(order, PLACE));
+        return IntPair.low(orders.get(order, PLACE));
     }
 
     int previous(int order) {
-        return Halves.high(orders.get(order, NEIGHBOURS));
+        return IntPair.high(orders.get(order, NEIGHBOURS));
     }
 
     int next(int order) {
-        return Halves.low(orders.get(order, NEIGHBOURS));
+        return IntPair.low(orders.get(order, NEIGHBOURS));
     }
 }

@@ -141,33 +141,33 @@ final class Breakers {
     private int append(int ladder, long price) {
         int last = last(ladder);
         int trade = trades.insert(ladder, price);
-        trades.set(trade, NEIGHBOURS, Halves.of(last, NONE));
+        trades.set(trade, NEIGHBOURS, IntPair.of(last, NONE));
         if (last != NONE) {
-            Halves.setLow(trades, last, NEIGHBOURS, trade);
+            IntPair.setLow(trades, last, NEIGHBOURS, trade);
         }
-        queues.set(ladder, Halves.of(last == NONE ? trade : first(ladder), trade));
+        queues.set(ladder, IntPair.of(last == NONE ? trade : first(ladder), trade));
         return trade;
     }
 
     /** It is at one end of its queue. */
     private void remove(int ladder, int trade) {
-        int earlier = Halves.high(trades.get(trade, NEIGHBOURS));
-        int later = Halves.low(trades.get(trade, NEIGHBOURS));
+        int earlier = IntPair.high(trades.get(trade, NEIGHBOURS));
+        int later = IntPair.low(trades.get(trade, NEIGHBOURS));
         trades.remove(trade);
         if (earlier != NONE) {
-            Halves.setLow(trades, earlier, NEIGHBOURS, NONE);
+            IntPair.setLow(trades, earlier, NEIGHBOURS, NONE);
         }
         if (later != NONE) {
-            Halves.setHigh(trades, later, NEIGHBOURS, NONE);
+            IntPair.setHigh(trades, later, NEIGHBOURS, NONE);
         }
-        queues.set(ladder, Halves.of(earlier == NONE ? later : first(ladder), later == NONE ? earlier : last(ladder)));
+        queues.set(ladder, IntPair.of(earlier == NONE ? later : first(ladder), later == NONE ? earlier : last(ladder)));
     }
 
     private int first(int ladder) {
-        return Halves.high(queues.get(ladder));
+        return IntPair.high(queues.get(ladder));
     }
 
     private int last(int ladder) {
-        return Halves.low(queues.get(ladder));
+        return IntPair.low(queues.get(ladder));
     }
 }

@@ -79,7 +79,7 @@ final class LevelTree {
         for (int node = root(ladder); node != end; depth++) {
             // A ladder's ranks have one sign, so this cannot overflow.
             int side = (int) ((rank - rank(node)) >> (Long.SIZE - 1)) & LEFT;
-            path[depth] = Halves.of(node, side);
+            path[depth] = IntPair.of(node, side);
             node = (int) (nodes.get(node, CHILDREN) >>> side);
         }
         return depth;
@@ -90,16 +90,16 @@ final class LevelTree {
         int depth = nodeDepth + 1;
         int heir = right(node);
         for (; left(heir) != NONE; heir = left(heir)) {
-            path[depth++] = Halves.of(heir, LEFT);
+            path[depth++] = IntPair.of(heir, LEFT);
         }
         int orphan = right(heir);
         nodes.set(heir, CHILDREN, nodes.get(node, CHILDREN));
         nodes.set(heir, HEIGHT, height(node));
-        path[nodeDepth] = Halves.of(heir, RIGHT);
+        path[nodeDepth] = IntPair.of(heir, RIGHT);
         if (nodeDepth == 0) {
             ladders.set(ladder, ROOT, heir);
         } else {
-            nodes.set(Halves.high(path[nodeDepth - 1]), CHILDREN, childrenWith(path[nodeDepth - 1], heir));
+            nodes.set(IntPair.high(path[nodeDepth - 1]), CHILDREN, childrenWith(path[nodeDepth - 1], heir));
         }
         rebalance(ladder, depth, orphan);
     }
@@ -108,10 +108,10 @@ final class LevelTree {
     private void rebalance(int ladder, int length, int subtree) {
         int top = subtree;
         for (int depth = length - 1; depth >= 0; depth--) {
-            int node = Halves.high(path[depth]);
+            int node = IntPair.high(path[depth]);
             int oldHeight = height(node);
             long children = childrenWith(path[depth], top);
-            top = balance(node, Halves.high(children), Halves.low(children));
+            top = balance(node, IntPair.high(children), IntPair.low(children));
             if (top == node && height(node) == oldHeight) {
                 return;
             }
@@ -120,8 +120,8 @@ final class LevelTree {
     }
 
     private long childrenWith(long step, int child) {
-        int side = Halves.low(step);
-        return (nodes.get(Halves.high(step), CHILDREN) & ~(0xFFFF_FFFFL << side)) | (long) child << side;
+        int side = IntPair.low(step);
+        return (nodes.get(IntPair.high(step), CHILDREN) & ~(0xFFFF_FFFFL << side)) | (long) child << side;
     }
 
     /** Joins two subtrees whose heights differ by at most two, and returns the top of the result. */
@@ -154,7 +154,7 @@ final class LevelTree {
 
     private int join(int node, int left, int right, int heightBelow) {
         long row = nodes.edit(node);
-        setField(row, CHILDREN, Halves.of(left, right));
+        setField(row, CHILDREN, IntPair.of(left, right));
         setField(row, HEIGHT, 1L + heightBelow);
         return node;
     }
@@ -176,11 +176,11 @@ final class LevelTree {
     }
 
     private int left(int node) {
-        return Halves.high(nodes.get(node, CHILDREN));
+        return IntPair.high(nodes.get(node, CHILDREN));
     }
 
     private int right(int node) {
-        return Halves.low(nodes.get(node, CHILDREN));
+        return IntPair.low(nodes.get(node, CHILDREN));
     }
 
     /** Zero for {@code NONE}, whose slot is never written. */

@@ -95,30 +95,30 @@ final class Levels {
     }
 
     int first(int level) {
-        return Halves.high(get(level, QUEUE));
+        return IntPair.high(get(level, QUEUE));
     }
 
     int last(int level) {
-        return Halves.low(get(level, QUEUE));
+        return IntPair.low(get(level, QUEUE));
     }
 
     /** Puts an order with these lots at the back of the queue, and returns the one that was there. */
     int append(int level, int ladder, int order, long lots) {
         long row = edit(level);
         long queue = field(row, QUEUE);
-        setField(row, QUEUE, Halves.of(Halves.high(queue) | (order & Halves.ifNone(Halves.low(queue))), order));
+        setField(row, QUEUE, IntPair.of(IntPair.high(queue) | (order & IntPair.ifNone(IntPair.low(queue))), order));
         setField(row, LOTS, field(row, LOTS) + lots);
         // This checks the level's sum for overflow too.
         ladders.add(ladder, LADDER_LOTS, lots);
-        return Halves.low(queue);
+        return IntPair.low(queue);
     }
 
     /** Takes out an order that had these neighbours and lots. The level goes with its last order. */
     void leave(int level, int previous, int next, long lots) {
         int ladder = ladderOf(level);
         long row = edit(level);
-        long ends = Halves.of(Halves.ifNone(previous), Halves.ifNone(next));
-        setField(row, QUEUE, (field(row, QUEUE) & ~ends) | (Halves.of(next, previous) & ends));
+        long ends = IntPair.of(IntPair.ifNone(previous), IntPair.ifNone(next));
+        setField(row, QUEUE, (field(row, QUEUE) & ~ends) | (IntPair.of(next, previous) & ends));
         setField(row, LOTS, field(row, LOTS) - lots);
         ladders.add(ladder, LADDER_LOTS, -lots);
         if ((previous | next) == NONE) {

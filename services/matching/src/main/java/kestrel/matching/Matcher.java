@@ -54,7 +54,7 @@ final class Matcher {
     private final Quoting quoting;
     private final MakerProtection protection;
     private final StopOrders stops;
-    private final VainVisits vainVisits;
+    private final FailedFokBudget vainVisits;
     private final PlaceNames publicIds;
     private final RestingOrder targets;
     private final RestingOrder makers;
@@ -98,7 +98,7 @@ final class Matcher {
             Quoting quoting,
             MakerProtection protection,
             StopOrders stops,
-            VainVisits vainVisits,
+            FailedFokBudget vainVisits,
             PlaceNames publicIds,
             PriceLimits limits,
             Breakers breakers,

@@ -98,7 +98,7 @@ public final class MatchingMachine implements DerivedMachine {
                 quoting,
                 protection,
                 stops,
-                new VainVisits(latest),
+                new FailedFokBudget(latest),
                 publicIds,
                 limits,
                 breakers,

@@ -34,7 +34,7 @@ final class OwnOrders {
     void add(int order, long account, int ladder, long rank) {
         nodes.set(order, RANK, rank);
         nodes.set(order, ARRIVAL, arrivals.add(0, 1));
-        nodes.set(order, PLACE, Halves.of(NONE, 1));
+        nodes.set(order, PLACE, IntPair.of(NONE, 1));
         int root = roots.findOrInsert(account, ladder);
         setRoot(root, merge((int) roots.get(root, 0), order));
     }
@@ -95,34 +95,34 @@ final class OwnOrders {
     /** Hangs two subtrees under a node, and returns whether that has moved its nearest empty place. */
     private boolean join(int node, int one, int other) {
         int right = distance(one) < distance(other) ? one : other;
-        nodes.set(node, CHILDREN, Halves.of(right == one ? other : one, right));
+        nodes.set(node, CHILDREN, IntPair.of(right == one ? other : one, right));
         setParent(one, node);
         setParent(other, node);
         int before = distance(node);
-        nodes.set(node, PLACE, Halves.of(parent(node), distance(right) + 1));
+        nodes.set(node, PLACE, IntPair.of(parent(node), distance(right) + 1));
         return distance(node) != before;
     }
 
     private void setParent(int node, int parent) {
         if (node != NONE) {
-            nodes.set(node, PLACE, Halves.of(parent, distance(node)));
+            nodes.set(node, PLACE, IntPair.of(parent, distance(node)));
         }
     }
 
     private int left(int node) {
-        return Halves.high(nodes.get(node, CHILDREN));
+        return IntPair.high(nodes.get(node, CHILDREN));
     }
 
     private int right(int node) {
-        return Halves.low(nodes.get(node, CHILDREN));
+        return IntPair.low(nodes.get(node, CHILDREN));
     }
 
     private int parent(int node) {
-        return Halves.high(nodes.get(node, PLACE));
+        return IntPair.high(nodes.get(node, PLACE));
     }
 
     /** Zero for {@code NONE}, whose row is never written. */
     private int distance(int node) {
-        return Halves.low(nodes.get(node, PLACE));
+        return IntPair.low(nodes.get(node, PLACE));
     }
 }

@@ -27,7 +27,7 @@ class StopRulesTest {
     @Test
     void fokStopsThatFailGetOnlyAShareOfTheTime() {
         int asks = 4000;
-        int searches = VainVisits.AT_ONCE / asks;
+        int searches = FailedFokBudget.AT_ONCE / asks;
         for (int i = 0; i < asks; i++) {
             desk.limit(1, SELL, 1, 200);
         }
@@ -37,11 +37,11 @@ class StopRulesTest {
         }
 
         assertThat(enterFok(asks + 1)).contains(" work_limit by trades");
-        assertThat(enterFok(VainVisits.ALWAYS_ALLOWED)).endsWith(" filled");
+        assertThat(enterFok(FailedFokBudget.ALWAYS_ALLOWED)).endsWith(" filled");
         assertThat(desk.limit(2, BUY, asks, 200, TimeInForce.FOK).getLast())
                 .as("funds paces this one")
                 .contains(" not_fillable");
-        desk.at(1000 + asks / VainVisits.PER_MICRO);
+        desk.at(1000 + asks / FailedFokBudget.PER_MICRO);
         assertThat(enterFok(1000)).endsWith(" filled");
     }
 

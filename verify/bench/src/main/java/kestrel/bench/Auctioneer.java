@@ -10,7 +10,7 @@ import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.WithReference;
 
 /** Holds one auction, and times its uncross. */
-record Auctioneer(SideShow show, long seed) {
+record Auctioneer(SideWorkload show, long seed) {
     private static final long MOST_ORDERS = 1_000_000;
     private static final long MIDDLE_TICKS = 10_000;
     private static final int LEVELS = 500;
@@ -34,7 +34,7 @@ record Auctioneer(SideShow show, long seed) {
     /** Every bid crosses every offer. */
     private Request order(long index) {
         SplittableRandom random = new SplittableRandom(seed + index);
-        Side side = SideShow.side(index);
+        Side side = SideWorkload.side(index);
         long ticks = MIDDLE_TICKS + (side == Side.BUY ? 1 : -1) * random.nextLong(LEVELS);
         return new Request()
                 .limit(

@@ -24,7 +24,7 @@ public final class Bench {
         try (Run run = new Run(target, settings)) {
             run.start();
             if (settings.workload.hasSideShow()) {
-                try (SideShow show = new SideShow(run, target)) {
+                try (SideWorkload show = new SideWorkload(run, target)) {
                     if (settings.workload == Workload.AUCTION) {
                         new Auctioneer(show, settings.seed).hold(time);
                     } else {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import kestrel.bench.door.Door;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.load.Generators;
 import kestrel.bench.load.Guest;
@@ -30,9 +30,9 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.Futures;
+import kestrel.witness.ClientRecorder;
 import kestrel.witness.Closing;
 import kestrel.witness.Terms;
-import kestrel.witness.Witness;
 
 /** One run of checked traffic on a cluster: {@link #start}, a time of waiting or faults, then {@link #finish}. */
 public final class Run implements AutoCloseable {
@@ -79,7 +79,7 @@ public final class Run implements AutoCloseable {
                 settings.spin,
                 settings.guestPairs > 0);
         load = settings.fleet == null
-                ? new Load(plan, 0, plan.threads(), target.clientOptions(), target.entrance(settings.door), origin)
+                ? new Load(plan, 0, plan.threads(), target.clientOptions(), target.entrance(settings.api), origin)
                 : new Fleet(settings.fleet, plan, target, origin);
         long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
@@ -103,7 +103,7 @@ public final class Run implements AutoCloseable {
     void prepare() {
         Funding funding = new Funding(population, settings.workload, checker.newHistory());
         // A FIX session stores and sends a message for each deposit.
-        boolean fundsFirst = settings.door.each().contains(Door.FIX);
+        boolean fundsFirst = settings.api.each().contains(ApiKind.FIX);
         if (fundsFirst) {
             funding.fund(load);
         }
@@ -153,7 +153,7 @@ public final class Run implements AutoCloseable {
 
     /** A client for accounts above the population, whose record is checked with the rest. */
     public Guest newGuest(ClientOptions options) {
-        return new Guest(options, new Witness(checker.newHistory()), origin);
+        return new Guest(options, new ClientRecorder(checker.newHistory()), origin);
     }
 
     /** Lets the traffic run, and reports its progress. */

@@ -1,7 +1,7 @@
 package kestrel.bench;
 
 import java.time.Duration;
-import kestrel.bench.door.Door;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Workload;
@@ -15,7 +15,7 @@ public final class Settings {
     private static final int MIN_ACCOUNTS_PER_THREAD = 100;
 
     public Workload workload = Workload.DEFAULT;
-    public Door door = Door.BINARY;
+    public ApiKind api = ApiKind.BINARY;
     public long rate = 300_000;
     /** The highest rate of a run whose rate changes. */
     public long peakRate;
@@ -86,15 +86,15 @@ public final class Settings {
                 threadCount() <= accounts / MIN_ACCOUNTS_PER_THREAD,
                 "each sending thread needs " + MIN_ACCOUNTS_PER_THREAD + " accounts");
         require(
-                door != Door.ALL
-                        || connectionCount() % (threadCount() * door.each().size()) == 0,
+                api != ApiKind.ALL
+                        || connectionCount() % (threadCount() * api.each().size()) == 0,
                 "with --door all, --connections must be a multiple of four times the threads");
         require(
                 fleet == null || !(checkLater || stages),
                 "--check-later and --stages are for a run that sends from this machine");
-        require(fleet == null || door == Door.BINARY, "--generators use only the binary door");
-        require(workload != Workload.QUOTES || door == Door.BINARY, "--workload quotes uses only the binary door");
-        require(!stages || door == Door.BINARY, "--stages times only the binary door");
+        require(fleet == null || api == ApiKind.BINARY, "--generators use only the binary door");
+        require(workload != Workload.QUOTES || api == ApiKind.BINARY, "--workload quotes uses only the binary door");
+        require(!stages || api == ApiKind.BINARY, "--stages times only the binary door");
         require(
                 !workload.hasSideShow() || (fleet == null && !stages),
                 "--workload " + workload + " cannot go with --generators or --stages");
@@ -113,7 +113,7 @@ public final class Settings {
         long peak = Math.max(rate, peakRate);
         int wanted = peak <= 50_000 ? 1 : peak <= 600_000 ? 2 : peak <= 2_500_000 ? 5 : 10;
         // A message in text costs its sender some five times as much, and two threads would be the tail.
-        wanted = (door == Door.FIX || door == Door.WEBSOCKET) && peak > 120_000 ? Math.max(wanted, 5) : wanted;
+        wanted = (api == ApiKind.FIX || api == ApiKind.WEBSOCKET) && peak > 120_000 ? Math.max(wanted, 5) : wanted;
         // Nearly every message to or from a crowd costs a system call.
         wanted = workload == Workload.MANY_CONNECTIONS && wanted == 2 ? 5 : wanted;
         return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
@@ -122,7 +122,7 @@ public final class Settings {
     int connectionCount() {
         int usual = workload == Workload.MANY_CONNECTIONS
                 ? MANY_CONNECTIONS
-                : Math.max(2, door.each().size()) * threadCount();
+                : Math.max(2, api.each().size()) * threadCount();
         return connections != 0 ? connections : usual;
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import kestrel.bench.load.Journeys.Journey;
+import kestrel.bench.load.SampledRequests.Journey;
 import kestrel.pipeline.health.Inspector;
 import kestrel.pipeline.health.StageMarks.Mark;
 import kestrel.pipeline.mesh.MessageType;

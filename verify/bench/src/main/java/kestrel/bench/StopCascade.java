@@ -7,7 +7,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 
 /** Lays sell stops over falling bids, so that each one's trade triggers later ones, and times the cascade that one sell sets off. */
-record StopCascade(SideShow show, long seed) {
+record StopCascade(SideWorkload show, long seed) {
     private static final long MOST_STOPS = 20_000;
     private static final long TOP_TICKS = 10_000;
     private static final int BIDS_PER_LEVEL = 10;
@@ -47,7 +47,7 @@ record StopCascade(SideShow show, long seed) {
 
     private Request limit(long index, long ticks, long lots) {
         return new Request()
-                .limit(show.account(index), 0, show.pair.id(), SideShow.side(index), TimeInForce.GTC, ticks, lots);
+                .limit(show.account(index), 0, show.pair.id(), SideWorkload.side(index), TimeInForce.GTC, ticks, lots);
     }
 
     private static long ticks(long bid) {

@@ -14,8 +14,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import kestrel.audit.Ledger;
-import kestrel.bench.door.Door;
-import kestrel.bench.door.Entrance;
+import kestrel.bench.api.ApiEndpoints;
+import kestrel.bench.api.ApiKind;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientException;
 import kestrel.client.ClientOptions;
@@ -92,12 +92,12 @@ public final class Target {
         return listing;
     }
 
-    public Entrance entrance(Door door) {
+    public ApiEndpoints entrance(ApiKind api) {
         List<ProcessSpec> gateways = new ArrayList<>(folder().members(Role.GATEWAY));
         if (standby != null) {
             gateways.addAll(standby().folder().members(Role.GATEWAY));
         }
-        return new Entrance(door, folder(), gateways, listing);
+        return new ApiEndpoints(api, folder(), gateways, listing);
     }
 
     /** Leaves out the processes that do not answer promptly. */

@@ -26,7 +26,7 @@ final class PairStage implements Sink {
 
     private final Workspace workspace;
     private final Int2ObjectHashMap<Pair> pairs = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Desk> desks = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<PairRequests> desks = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<Span> spans = new Long2ObjectHashMap<>();
     private long cut;
 
@@ -58,7 +58,7 @@ final class PairStage implements Sink {
         switch (Header.kind(header)) {
             case Header.SENT -> desk(Header.pair(header)).sent(request(words, at));
             case Header.REFUSED -> {
-                Desk desk = desk(Header.pair(header));
+                PairRequests desk = desk(Header.pair(header));
                 switch (Header.firstCode(header)) {
                     case Header.STOPS_TIMER -> desk.pulls.timerStopped(account);
                     case Header.TRIGGERS -> desk.triggered(account, id, words[at + 4], words[at + 5]);
@@ -111,10 +111,10 @@ final class PairStage implements Sink {
     }
 
     void finish() {
-        desks().forEach(Desk::finish);
+        desks().forEach(PairRequests::finish);
     }
 
-    Collection<Desk> desks() {
+    Collection<PairRequests> desks() {
         return desks.values().stream().distinct().toList();
     }
 
@@ -134,18 +134,18 @@ final class PairStage implements Sink {
         }
     }
 
-    private void ending(Desk desk, int nextId, long basePerLot, long quotePerTickLot) {
+    private void ending(PairRequests desk, int nextId, long basePerLot, long quotePerTickLot) {
         desk.ending(nextId == 0 ? null : desk.named.pair.relisted(nextId, basePerLot, quotePerTickLot));
         if (nextId != 0) {
             desks.put(nextId, desk);
         }
     }
 
-    private Desk desk(int id) {
-        Desk desk = desks.get(id);
+    private PairRequests desk(int id) {
+        PairRequests desk = desks.get(id);
         if (desk == null) {
             Pair pair = pairs.get(id);
-            desk = new Desk(
+            desk = new PairRequests(
                     pair == null ? new Pair(id & Pair.MAX_ID, 0, 1, 1, 1, 0, 0, 0) : pair, pair != null, workspace);
             desks.put(id, desk);
         }

@@ -86,8 +86,8 @@ public final class ParallelChecker implements Checker {
     }
 
     /** For one thread to feed this checker the histories of other machines. */
-    public TapeMerger newMerger() {
-        return new TapeMerger(lanesInto(pairInboxes), clock);
+    public RecordingMerger newMerger() {
+        return new RecordingMerger(lanesInto(pairInboxes), clock);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.agrona.collections.Long2LongCounterMap;
 final class Reconciliation implements FinalState {
     private final Violations violations;
     private final List<AccountStage> accountStages;
-    private final Int2ObjectHashMap<Desk> desks = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<PairRequests> desks = new Int2ObjectHashMap<>();
     /** By each id of a pair, its first. */
     private final Map<Integer, Integer> origins = new HashMap<>();
 
@@ -29,7 +29,7 @@ final class Reconciliation implements FinalState {
         ValueLimits.judge(pairStages.stream().map(PairStage::valueLimits).toList(), violations);
         Balances fees = balancesOf(AccountStage.FEE_ACCOUNT);
         for (PairStage stage : pairStages) {
-            for (Desk desk : stage.desks()) {
+            for (PairRequests desk : stage.desks()) {
                 if (desk.requestsRun > 0) {
                     desks.put(desk.pair.id(), desk);
                     desk.listings.keySet().forEach(id -> origins.put(id, desk.pair.id()));
@@ -50,7 +50,7 @@ final class Reconciliation implements FinalState {
 
     @Override
     public void openOrder(long account, long id, int pair, Side side, long price, long quantity) {
-        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        PairRequests desk = desks.get(origins.getOrDefault(pair, pair));
         int order = desk == null ? Table.NONE : desk.rules.book.find(account, id);
         if (desk == null || order == Table.NONE) {
             violations.add(
@@ -70,7 +70,7 @@ final class Reconciliation implements FinalState {
 
     @Override
     public void openLevel(long account, long id, int pair, Level level) {
-        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        PairRequests desk = desks.get(origins.getOrDefault(pair, pair));
         if (desk == null || !desk.rules.ladders.crossOff(account, id, level)) {
             violations.add(
                     Promise.FINAL_ORDERS,
@@ -81,7 +81,7 @@ final class Reconciliation implements FinalState {
 
     @Override
     public void openStop(long account, long id, int pair, Level terms, long stopPrice) {
-        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        PairRequests desk = desks.get(origins.getOrDefault(pair, pair));
         Stop stop = desk == null ? null : desk.rules.stops.find(account, id);
         if (desk != null
                 && stop != null
@@ -120,7 +120,7 @@ final class Reconciliation implements FinalState {
 
     @Override
     public Verdict verdict() {
-        for (Desk desk : desks.values()) {
+        for (PairRequests desk : desks.values()) {
             desk.rules.book.forEach(
                     order -> violations.add(Promise.FINAL_ORDERS, describe(desk, order) + " is not listed"));
             desk.rules.stops.all().forEach(stop -> violations.add(Promise.FINAL_ORDERS, stop + " is not listed"));
@@ -170,7 +170,7 @@ final class Reconciliation implements FinalState {
     }
 
     private void compareTrades(int pair, TradeDigest settled) {
-        Desk desk = desks.get(origins.getOrDefault(pair, pair));
+        PairRequests desk = desks.get(origins.getOrDefault(pair, pair));
         TradeDigest traded = desk == null ? new TradeDigest() : desk.lineage.trades;
         if (settled.count() != traded.count()) {
             violations.add(
@@ -190,7 +190,7 @@ final class Reconciliation implements FinalState {
         return accountStages.get(AccountStage.indexOf(account, accountStages.size())).balances;
     }
 
-    private static String describe(Desk desk, int order) {
+    private static String describe(PairRequests desk, int order) {
         Book book = desk.rules.book;
         return "pair " + desk.pair.id() + ": account " + book.account(order) + " order " + book.id(order) + " ("
                 + book.side(order) + " " + book.open(order) + " at " + book.price(order) + ")";

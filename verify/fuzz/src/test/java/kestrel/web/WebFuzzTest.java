@@ -25,7 +25,7 @@ import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.funds.RequestRun;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** What the HTTP and WebSocket door decodes itself. It may refuse only with an error that it can answer. */
+/** What the HTTP and WebSocket API decodes itself. It may refuse only with an error that it can answer. */
 class WebFuzzTest {
     private static final Markets MARKETS = new Markets(new Listing(
             1,
@@ -46,7 +46,7 @@ class WebFuzzTest {
                 .map(json -> json.replace('\'', '"').getBytes(UTF_8));
     }
 
-    /** What the door takes, its gateway must take too, or one request would end the session that others share. */
+    /** What the API takes, its gateway must take too, or one request would end the session that others share. */
     @MethodSource("operations")
     @FuzzTest(maxDuration = Fuzzing.DURATION)
     void operation(byte @NotNull [] input) {

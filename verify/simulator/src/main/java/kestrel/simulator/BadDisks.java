@@ -23,7 +23,7 @@ final class BadDisks {
     private final Redundancy redundancy;
     private final boolean beyondRepair;
     private final RandomGenerator random;
-    private final Vandal vandal;
+    private final FileDamager vandal;
     private final Map<Machine, Backup> backups = new HashMap<>();
 
     BadDisks(World world, Cluster cluster, Redundancy redundancy, boolean beyondRepair) {
@@ -32,7 +32,7 @@ final class BadDisks {
         this.redundancy = redundancy;
         this.beyondRepair = beyondRepair;
         random = world.newRandom();
-        vandal = new Vandal(random);
+        vandal = new FileDamager(random);
         cluster.machines.forEach(this::backUp);
     }
 

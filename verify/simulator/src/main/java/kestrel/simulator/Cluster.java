@@ -119,15 +119,16 @@ final class Cluster {
     }
 
     /** Every copy of every service. */
-    List<Copy> copies() {
-        List<Copy> copies = new ArrayList<>();
+    List<ServiceReplica> copies() {
+        List<ServiceReplica> copies = new ArrayList<>();
         Wiring wiring = wiring();
         machines.stream()
                 .filter(machine -> machine.isFunds() && wiring.spec().groups().contains(machine.process.partition()))
-                .forEach(member -> copies.add(new Copy(ServiceNames.funds(member.process.partition()), member)));
+                .forEach(member ->
+                        copies.add(new ServiceReplica(ServiceNames.funds(member.process.partition()), member)));
         for (int index = 0; index <= wiring.venue().placement().settlementIndex(); index++) {
             for (String twin : wiring.twins(index)) {
-                copies.add(new Copy(wiring.service(index), machine(twin)));
+                copies.add(new ServiceReplica(wiring.service(index), machine(twin)));
             }
         }
         return copies;
@@ -137,7 +138,7 @@ final class Cluster {
     List<Machine> holders(String service) {
         return copies().stream()
                 .filter(copy -> copy.service().equals(service))
-                .map(Copy::machine)
+                .map(ServiceReplica::machine)
                 .toList();
     }
 

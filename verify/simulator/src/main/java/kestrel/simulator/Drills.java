@@ -207,7 +207,7 @@ final class Drills {
         long passed = cluster.logs.end(service) + scenario.tuning().get(Setting.FUNDS_SEGMENT_BYTES);
         await.accept(
                 cut + " to trim although it is cut from " + consumer,
-                () -> new Copy(service, cut)
+                () -> new ServiceReplica(service, cut)
                         .status()
                         .filter(status -> status.start() >= passed)
                         .isPresent());
@@ -228,9 +228,9 @@ final class Drills {
     }
 
     private List<Files> stopTwins(String service) {
-        await.accept(service + " to be whole", () -> copiesOf(service).stream().allMatch(Copy::claimsWhole));
+        await.accept(service + " to be whole", () -> copiesOf(service).stream().allMatch(ServiceReplica::claimsWhole));
         List<Files> stopped = new ArrayList<>();
-        for (Copy copy : copiesOf(service)) {
+        for (ServiceReplica copy : copiesOf(service)) {
             ServiceStatus status = copy.status().orElseThrow();
             copy.machine().stop(false, BLINK);
             SimDisk disk = copy.machine().host.disk();
@@ -241,14 +241,14 @@ final class Drills {
         return stopped;
     }
 
-    private boolean hasWholeOthers(Copy own) {
+    private boolean hasWholeOthers(ServiceReplica own) {
         return copiesOf(own.service()).stream().allMatch(other -> other.equals(own) || other.claimsWhole());
     }
 
     /** What a process counts is held against its disk budget. Entries in memory and spares to come count too. */
     private void requireTrueDiskUse() {
         long slack = 4 * scenario.tuning().get(Setting.FUNDS_SEGMENT_BYTES);
-        for (Copy copy : cluster.copies()) {
+        for (ServiceReplica copy : cluster.copies()) {
             long counted = copy.status()
                     .map(status -> status.diskBytes() - (status.end() - status.settled()))
                     .orElse(0L);
@@ -275,7 +275,7 @@ final class Drills {
         return cluster.holders(funds ? ServiceNames.shard(0) : ServiceNames.SETTLEMENT);
     }
 
-    private List<Copy> copiesOf(String service) {
+    private List<ServiceReplica> copiesOf(String service) {
         return cluster.copies().stream()
                 .filter(copy -> copy.service().equals(service))
                 .toList();

@@ -26,8 +26,8 @@ import kestrel.protocol.operate.Operation;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
+import kestrel.witness.ClientRecorder;
 import kestrel.witness.Terms;
-import kestrel.witness.Witness;
 
 /** All that the clients of a run send and get back, on its way to the independent checker. */
 final class Evidence {
@@ -36,7 +36,7 @@ final class Evidence {
     private final boolean tracesClients;
     private final Checker checker;
     private final History history;
-    private final Witness witness;
+    private final ClientRecorder witness;
     /** By account and id. */
     private final Map<List<Long>, Long> firstSentNanos = new HashMap<>();
 
@@ -60,7 +60,7 @@ final class Evidence {
         Listing listing = blueprint.listing();
         checker = new DirectChecker(Terms.pairs(listing), blueprint.tradesPerEntry());
         history = checker.newHistory();
-        witness = new Witness(history, listing.pairs().size());
+        witness = new ClientRecorder(history, listing.pairs().size());
         partitions = listing.partitions();
         witness.allowStaleIf(this::mayBeStale);
     }
@@ -146,7 +146,7 @@ final class Evidence {
         long sentNanos = firstSentNanos.getOrDefault(List.of(report.account, report.clientOrderId), world.nanos());
         return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
                 && (!trueClocks
-                        || world.nanos() - sentNanos >= Witness.LATE_NANOS
+                        || world.nanos() - sentNanos >= ClientRecorder.LATE_NANOS
                         || sentNanos < restrictedUntilNanos.getOrDefault(report.pair, 0L));
     }
 

@@ -137,7 +137,7 @@ final class FixBooks {
         tradesByExecId.put(report.getOrDefault(17, ""), trade);
         unreversedFills.merge(trade, 1, Integer::sum);
         BigDecimal sum = filled.merge(order, new BigDecimal(fill.quantity), BigDecimal::add);
-        // Other doors use an id again, which a gap hides, so only the ledger can say what theirs have filled.
+        // Other APIs use an id again, which a gap hides, so only the ledger can say what theirs have filled.
         boolean unique = fill.order.contains(".") || Long.parseLong(fill.order) >= FixFirms.FIRST_ID;
         require(!unique || sum.compareTo(new BigDecimal(report.getOrDefault(14, ""))) == 0, "CumQty is wrong", report);
         require(new BigDecimal(report.getOrDefault(6, "")).signum() > 0, "a fill has no AvgPx", report);

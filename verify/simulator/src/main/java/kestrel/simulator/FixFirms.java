@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import kestrel.client.Markets;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import kestrel.platform.Platform;
 import kestrel.protocol.client.Accounts;
 import kestrel.simworld.Host;
@@ -45,7 +45,7 @@ final class FixFirms {
     private boolean trading;
     private boolean stormy = true;
 
-    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<Seats> seats, boolean quotes) {
+    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<SessionQuotas> seats, boolean quotes) {
         this.quotes = quotes;
         this.world = world;
         this.scenario = scenario;

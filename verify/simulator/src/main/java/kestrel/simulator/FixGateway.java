@@ -15,15 +15,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import kestrel.apis.Directory;
+import kestrel.apis.Login;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.client.ReportListener;
-import kestrel.doors.Directory;
-import kestrel.doors.Login;
+import kestrel.fix.ApiThread;
 import kestrel.fix.ClientSocket;
-import kestrel.fix.DoorThread;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import kestrel.fix.wire.Wire;
 import kestrel.node.Node;
 import kestrel.platform.Address;
@@ -32,8 +32,8 @@ import kestrel.platform.Connection;
 import kestrel.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the production FIX sessions inside a simulated gateway, in place of the door's threads and sockets. */
-final class FixGateway implements Agent, DoorThread {
+/** Runs the production FIX sessions inside a simulated gateway, in place of the API's threads and sockets. */
+final class FixGateway implements Agent, ApiThread {
     static final int PORT = 3;
     static final int MAX_CHUNK_BYTES = 1 << 16;
 
@@ -53,14 +53,15 @@ final class FixGateway implements Agent, DoorThread {
 
     private final ClientGroup clients;
     private final Wire wire = new Wire();
-    private final Seats seats;
+    private final SessionQuotas seats;
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
     private @Nullable Directory directory;
     private long timersSet;
 
-    FixGateway(Platform platform, Node node, String name, Seats seats, Function<String, ClientOptions> options) {
+    FixGateway(
+            Platform platform, Node node, String name, SessionQuotas seats, Function<String, ClientOptions> options) {
         this.seats = seats;
         this.platform = platform;
         this.node = node;
@@ -75,7 +76,8 @@ final class FixGateway implements Agent, DoorThread {
     }
 
     /** Restarts every gateway with a FIX port, and returns their names. {@code onStart} hears of each one's every start. */
-    static List<String> install(Cluster cluster, Supplier<Seats> seats, BiConsumer<String, FixGateway> onStart) {
+    static List<String> install(
+            Cluster cluster, Supplier<SessionQuotas> seats, BiConsumer<String, FixGateway> onStart) {
         List<String> gateways = new ArrayList<>();
         for (Machine machine : cluster.machines) {
             if (machine.isGateway()) {

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import kestrel.log.ForeignDataException;
 import kestrel.node.Node;
-import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -91,8 +91,8 @@ final class Machine {
     }
 
     @Nullable
-    Sickness sickness() {
-        return host.isRunning() && node != null ? node.status().sickness() : null;
+    Degradation degradation() {
+        return host.isRunning() && node != null ? node.status().degradation() : null;
     }
 
     long vital(Vital vital) {
@@ -214,8 +214,8 @@ final class Machine {
         }
         StringBuilder text =
                 new StringBuilder(name() + (isLive() ? " is live" : " is recovering") + (leads() ? " and leads" : ""));
-        if (sickness() != null) {
-            text.append(", with ").append(sickness());
+        if (degradation() != null) {
+            text.append(", with ").append(degradation());
         }
         node.status()
                 .services()

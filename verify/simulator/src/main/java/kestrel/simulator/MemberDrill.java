@@ -76,7 +76,7 @@ final class MemberDrill {
         await.accept(
                 "all three to be whole",
                 () -> cluster.holders(service).stream()
-                        .allMatch(member -> new Copy(service, member)
+                        .allMatch(member -> new ServiceReplica(service, member)
                                 .status()
                                 .filter(ServiceStatus::whole)
                                 .isPresent()));

@@ -12,7 +12,7 @@ import kestrel.log.Folder;
 import kestrel.log.Log;
 import kestrel.node.Defect;
 import kestrel.node.Node;
-import kestrel.node.Quirks;
+import kestrel.node.ShardTestHooks;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Vital;
@@ -40,7 +40,7 @@ public final class NodeProgram implements Program {
     NodeProgram(Launch launch, SiteSpec site, Platform platform) {
         name = launch.name();
         Folder data = new Folder(launch.disk(), "", launch.spec().id());
-        Quirks quirks = new Quirks(Defect.find(data), launch.tradesPerEntry(), launch.hastyHelper());
+        ShardTestHooks quirks = new ShardTestHooks(Defect.find(data), launch.tradesPerEntry(), launch.hastyHelper());
         node = new Node(
                 launch.spec(),
                 History.UNKNOWN,

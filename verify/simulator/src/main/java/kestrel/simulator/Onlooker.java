@@ -67,7 +67,7 @@ final class Onlooker {
                 .anyMatch(log -> end.equals(new Cursor(log.end(), log.endChain())));
     }
 
-    private List<Copy> members() {
+    private List<ServiceReplica> members() {
         return cluster.copies().stream()
                 .filter(copy -> copy.service().equals(SERVICE))
                 .toList();

@@ -10,12 +10,12 @@ import kestrel.pipeline.Store;
 /** Keeps a run within what the design survives: one bad copy of a service at a time, until that has caught up. */
 final class Redundancy {
     private final Cluster cluster;
-    private final Set<Copy> known;
+    private final Set<ServiceReplica> known;
 
     /** Copies that are bad or new, with the position that each must reach. */
-    private final Map<Copy, Long> weak = new LinkedHashMap<>();
+    private final Map<ServiceReplica, Long> weak = new LinkedHashMap<>();
 
-    private final Set<Copy> bad = new HashSet<>();
+    private final Set<ServiceReplica> bad = new HashSet<>();
 
     Redundancy(Cluster cluster) {
         this.cluster = cluster;
@@ -31,11 +31,12 @@ final class Redundancy {
     }
 
     /** A retired twin's files are the good copy while one placed twin is bad and the other is not yet sound. */
-    private boolean isLastResort(Machine machine, Copy badCopy) {
+    private boolean isLastResort(Machine machine, ServiceReplica badCopy) {
         String service = badCopy.service();
         return !badCopy.machine().equals(machine)
                 && !machine.host.disk().list(Store.logPath(service)).isEmpty()
-                && cluster.holders(service).stream().allMatch(holder -> weak.containsKey(new Copy(service, holder)));
+                && cluster.holders(service).stream()
+                        .allMatch(holder -> weak.containsKey(new ServiceReplica(service, holder)));
     }
 
     void spoiled(Machine machine) {
@@ -49,13 +50,13 @@ final class Redundancy {
         cluster.copies().forEach(this::weaken);
     }
 
-    List<Copy> weakCopies() {
+    List<ServiceReplica> weakCopies() {
         review();
         return List.copyOf(weak.keySet());
     }
 
     private void review() {
-        List<Copy> copies = cluster.copies();
+        List<ServiceReplica> copies = cluster.copies();
         copies.stream().filter(copy -> !known.contains(copy)).forEach(this::weaken);
         known.clear();
         known.addAll(copies);
@@ -66,13 +67,13 @@ final class Redundancy {
         bad.retainAll(weak.keySet());
     }
 
-    private List<Copy> copiesOn(Machine machine) {
+    private List<ServiceReplica> copiesOn(Machine machine) {
         return cluster.copies().stream()
                 .filter(copy -> copy.machine().equals(machine))
                 .toList();
     }
 
-    private void weaken(Copy copy) {
+    private void weaken(ServiceReplica copy) {
         weak.put(copy, cluster.logs.end(copy.service()));
     }
 }

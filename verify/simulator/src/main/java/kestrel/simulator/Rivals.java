@@ -28,7 +28,7 @@ import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Claim;
 import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
-import kestrel.protocol.payout.WitnessErrand;
+import kestrel.protocol.payout.WitnessRequest;
 import kestrel.replication.payout.PayoutFiles;
 import kestrel.replication.site.SiteSpec;
 import kestrel.simworld.SimDisk;
@@ -71,7 +71,7 @@ public final class Rivals {
         Blueprint drawn = Blueprint.draw(Scenario.draw(random, 0), Allowance.UNLIMITED, random);
         witness = new SimDisk(world.newRandom());
         files = new PayoutFiles(_ -> witness, drawn.spec().id());
-        PayoutRecord first = files.run(new WitnessErrand(cursor, new Claim(History.FIRST, 1)), 0)
+        PayoutRecord first = files.run(new WitnessRequest(cursor, new Claim(History.FIRST, 1)), 0)
                 .records()
                 .getFirst();
         blueprint = new Blueprint(drawn.spec(), drawn.venue().withWitness(PayoutWitness.of(PLACE, first, 1)));
@@ -226,7 +226,7 @@ public final class Rivals {
 
     private void judge() {
         for (boolean isAtEnd = false; !isAtEnd; ) {
-            WitnessErrand.Report report = files.run(new WitnessErrand(cursor, null), 0);
+            WitnessRequest.Report report = files.run(new WitnessRequest(cursor, null), 0);
             require(report.trouble().isEmpty(), report.trouble());
             report.records().forEach(this::take);
             isAtEnd = report.isAtEnd();

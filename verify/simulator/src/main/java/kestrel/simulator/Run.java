@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import kestrel.checker.FinalState;
 import kestrel.client.Client;
 import kestrel.client.Markets;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import kestrel.log.Cursor;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
@@ -65,7 +65,7 @@ public final class Run {
     private final List<Trader> traders;
     private final Storm storm;
     private final WrongClocks wrongClocks;
-    private final Ward ward;
+    private final DegradationInjector ward;
     private final Operator operator;
     private final Clerk clerk;
     private final @Nullable Grower grower;
@@ -131,7 +131,7 @@ public final class Run {
         treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.has(Feature.HALTS));
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;
         upgrader = previous == null ? null : new Upgrader(seed, world, cluster, treasurer, previous);
-        Grace grace = new Grace(world, scenario, cluster);
+        CursorExpiryCheck grace = new CursorExpiryCheck(world, scenario, cluster);
         traders = IntStream.range(0, scenario.traders())
                 .mapToObj(index -> new Trader(world, scenario, cluster, evidence, grace, controls, index))
                 .toList();
@@ -139,7 +139,7 @@ public final class Run {
             traders.forEach(trader -> trader.statements.allowUnmarkedUncrosses());
         }
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
-        ward = new Ward(seed, world, scenario, cluster, evidence);
+        ward = new DegradationInjector(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
         usesControls = controls.used();
@@ -154,13 +154,13 @@ public final class Run {
     /** What the command runs for a seed. */
     public static Result forSeed(long seed, int machines, boolean withFix, @Nullable Trace trace) {
         Run run = new Run(seed, machines, Controls.draw(seed), Plot.draw(seed, machines), trace);
-        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
+        return withFix ? run.playWithFix(() -> new SessionQuotas(Long.MAX_VALUE)) : run.play();
     }
 
     public static Result with(Set<Feature> features, long seed, int machines, boolean withFix, @Nullable Trace trace) {
         Controls controls = Controls.draw(seed).with(features);
         Run run = new Run(seed, machines, controls, Plot.draw(seed, machines), trace);
-        return withFix ? run.playWithFix(() -> new Seats(Long.MAX_VALUE)) : run.play();
+        return withFix ? run.playWithFix(() -> new SessionQuotas(Long.MAX_VALUE)) : run.play();
     }
 
     /** The same, in a venue that is upgraded from the previous release. */
@@ -206,15 +206,15 @@ public final class Run {
      * client's fills are held against the ledger instead.
      */
     public static Result withFix(long seed, int machines, @Nullable Trace trace) {
-        return withFix(seed, machines, trace, () -> new Seats(Long.MAX_VALUE));
+        return withFix(seed, machines, trace, () -> new SessionQuotas(Long.MAX_VALUE));
     }
 
     /** The same, on gateways that give their sessions these limits. */
-    static Result withFix(long seed, int machines, @Nullable Trace trace, Supplier<Seats> seats) {
+    static Result withFix(long seed, int machines, @Nullable Trace trace, Supplier<SessionQuotas> seats) {
         return new Run(seed, machines, Controls.draw(seed), trace).playWithFix(seats);
     }
 
-    private Result playWithFix(Supplier<Seats> seats) {
+    private Result playWithFix(Supplier<SessionQuotas> seats) {
         evidence.missedReports();
         fix = new FixFirms(world, scenario, cluster, seats, massQuotes);
         storm.include(fix.hosts());
@@ -346,7 +346,7 @@ public final class Run {
         for (int partition : cluster.wiring().groups()) {
             Dice.pick(random, cluster.holders(ServiceNames.funds(partition))).destroy();
         }
-        List<Copy> twins = cluster.copies().stream()
+        List<ServiceReplica> twins = cluster.copies().stream()
                 .filter(copy -> !copy.machine().isFunds())
                 .toList();
         Dice.pick(random, twins).machine().destroy();
@@ -422,7 +422,7 @@ public final class Run {
             fix.requireAnswers();
         }
         Markets markets = new Markets(cluster.wiring().venue().listing());
-        Reckoning reckoning = new Reckoning((stamp, trade) -> {
+        LedgerReconciliation reckoning = new LedgerReconciliation((stamp, trade) -> {
             closing.ledgerTrade(trade);
             traders.forEach(trader -> trader.fills.require(stamp, trade));
             fixBooks.forEach(books -> books.require(stamp, trade, markets));
@@ -460,7 +460,7 @@ public final class Run {
     }
 
     /** Each twin's index, made through the storm, must lead to every posting of an account. */
-    private void checkStatements(Reckoning reckoning) {
+    private void checkStatements(LedgerReconciliation reckoning) {
         Set<String> checked = new HashSet<>();
         while (!checked.containsAll(settlementTwins())) {
             await("settlement's twins to stop moving", () -> settlementTwins().size() == Placement.TWINS);
@@ -473,7 +473,7 @@ public final class Run {
     }
 
     /** False if the twin is replaced before it answers, as one may be that was ill. Its successor must then answer. */
-    private boolean checkStatement(String twin, Reckoning reckoning) {
+    private boolean checkStatement(String twin, LedgerReconciliation reckoning) {
         long account = random.nextLong(scenario.accounts() + 1);
         Statement statement = new Statement(cluster, twin, account, reckoning.middleStamp(), reckoning.lastStamp());
         await(

@@ -46,7 +46,7 @@ final class Trader {
     private final Blueprint blueprint;
     private final Cluster cluster;
     private final Evidence evidence;
-    private final Grace grace;
+    private final CursorExpiryCheck grace;
     private final RandomGenerator random;
     private final Accounts accounts;
     private final RequestMix mix;
@@ -81,7 +81,7 @@ final class Trader {
             Scenario scenario,
             Cluster cluster,
             Evidence evidence,
-            Grace grace,
+            CursorExpiryCheck grace,
             Controls controls,
             int index) {
         this.grace = grace;

@@ -12,7 +12,7 @@ import kestrel.log.EndNotices;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Call;
-import kestrel.replication.watch.Fence;
+import kestrel.replication.watch.SupersededGuard;
 import kestrel.simworld.Host;
 import kestrel.simworld.SimDisk;
 import kestrel.simworld.World;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A cluster whose venue opens elsewhere. Each of its hosts has an archive of its own. */
 class FenceTest {
     private static final long LATER_HISTORY = 179_000_000_012_345L;
-    private static final Duration OPENING = Duration.ofNanos(Fence.STOPS_WITHIN_NANOS);
+    private static final Duration OPENING = Duration.ofNanos(SupersededGuard.STOPS_WITHIN_NANOS);
     private static final Duration LONG = Duration.ofSeconds(15);
 
     private final World world = new World(1);

@@ -129,16 +129,15 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void aDoorsReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered() {
+    void aApisReadThatNeedsTheShardsIsRefusedAndOthersAreAnswered() {
         ann.send(buy("even", 2, 1, 10)).expectOnly("150=0");
         stopPartition();
         machines(Role.MATCHING).forEach(twin -> twin.host.pause(OUTAGE));
         List<CompletableFuture<?>> reads = new ArrayList<>();
         world.host("door").start(platform -> {
-            Client door =
-                    new Client(platform, cluster.blueprint.clientOptions(0).refusesStuckReads(), _ -> {});
-            reads.addAll(List.of(door.balances(2), door.balances(4)));
-            return door;
+            Client api = new Client(platform, cluster.blueprint.clientOptions(0).refusesStuckReads(), _ -> {});
+            reads.addAll(List.of(api.balances(2), api.balances(4)));
+            return api;
         });
         run(4000);
 
@@ -167,7 +166,7 @@ class FixAbsentPartitionTest extends FixScene {
     }
 
     @Test
-    void nothingThatWaitsForTheTapeHoldsUpTheOtherAccountsCancels() {
+    void nothingThatWaitsForTheSessionStoreHoldsUpTheOtherAccountsCancels() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
         firm.send(buy("odd", 1, 1, 10))
                 .send(buy("two", 2, 1, 10))
@@ -193,7 +192,7 @@ class FixAbsentPartitionTest extends FixScene {
 
     @Test
     void aRejectHasItsTargetsNameThoughTheSessionNeverStoredIt() {
-        ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
+        ScriptedFirm firm = cancelUnknownOrderWhileTheSessionStoreIsAway();
         firm.logOn(1, "").expectOnly("35=9|11=c|41=my-order");
         firm.logOn(0, "").expectOnly();
     }
@@ -201,7 +200,7 @@ class FixAbsentPartitionTest extends FixScene {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void andThoughNoCopyComes(boolean resets) {
-        ScriptedFirm firm = cancelUnknownOrderWhileTheTapeIsAway();
+        ScriptedFirm firm = cancelUnknownOrderWhileTheSessionStoreIsAway();
         long begin = Long.parseLong(firm.logOn(1, "").expect("35=2").getOrDefault(7, ""));
         if (resets) {
             firm.logOn(0, "|141=Y");
@@ -308,7 +307,7 @@ class FixAbsentPartitionTest extends FixScene {
         run(1000);
     }
 
-    private ScriptedFirm cancelUnknownOrderWhileTheTapeIsAway() {
+    private ScriptedFirm cancelUnknownOrderWhileTheSessionStoreIsAway() {
         ScriptedFirm firm = storedIn(1, "KESTREL").logOn(0, "");
         firm.send(buy("first", 2, 1, 10)).expectOnly("150=0");
         stopPartition();

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.fix.ClientSocket;
 import kestrel.fix.Connection;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import kestrel.fix.wire.Wire;
 import kestrel.pipeline.spec.Role;
 import org.junit.jupiter.api.Test;
@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No connection can take its gateway's memory, or its life. */
 class FixConnectionTest extends FixScene {
-    private final FixGateway door = requireNonNull(doors.get(gateway(0).name()));
+    private final FixGateway api = requireNonNull(apis.get(gateway(0).name()));
     private final StuckSocket socket = new StuckSocket();
-    private final Connection connection = new Connection(socket, door, new Wire(), new Seats(Long.MAX_VALUE));
+    private final Connection connection = new Connection(socket, api, new Wire(), new SessionQuotas(Long.MAX_VALUE));
     private long nextSeq = 1;
 
     /** An engine resends a Logout as a gap fill, or stops short of it. */
@@ -64,7 +64,7 @@ class FixConnectionTest extends FixScene {
     @Test
     void anExceptionEndsOnlyItsOwnSession() {
         List<RuntimeException> bugs = new ArrayList<>();
-        door.bugs = bugs::add;
+        api.bugs = bugs::add;
         logOn();
         socket.broken = true;
         send("35=1|112=ping");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,7 @@ class FixFailoverTest {
     void sessionsThatStallAllTheTimeStayLoggedOnAndMissNothing() {
         assertThat(LongStream.range(0, RUNS)
                         .parallel()
-                        .mapToObj(seed -> Run.withFix(seed, 0, null, () -> new Seats(Long.MAX_VALUE, 512)))
+                        .mapToObj(seed -> Run.withFix(seed, 0, null, () -> new SessionQuotas(Long.MAX_VALUE, 512)))
                         .filter(Result::failed))
                 .isEmpty();
     }

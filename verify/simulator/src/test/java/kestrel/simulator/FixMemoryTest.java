@@ -50,7 +50,7 @@ class FixMemoryTest extends FixScene {
         copier.expectOnly(Collections.nCopies(COPIES, "150=I|39=8").toArray(String[]::new));
         copier.send(buy("a", 1, 1, 10)).expectOnly("150=0");
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        assertThat(entriesUnder(doors.get("gateway-0"), seen))
+        assertThat(entriesUnder(apis.get("gateway-0"), seen))
                 .as("the entries in all tables of the gateway's sessions, counted against the budget or not")
                 .isLessThan(2L * BATCH);
         assertThat(seen.stream().filter(Connection.class::isInstance))

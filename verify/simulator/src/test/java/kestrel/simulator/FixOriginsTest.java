@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A copy is told from another message with the same ClOrdID and terms, whatever the session's tape has missed. */
+/** A copy is told from another message with the same ClOrdID and terms, whatever the session's store has missed. */
 class FixOriginsTest extends FixScene {
     private static final String KILL = massCancel("KILL") + "|1=1";
 

@@ -305,7 +305,7 @@ class FixResumeTest extends FixScene {
         }
     }
 
-    /** The gateway's place stands still behind a resend, while the tape is restated and the client confirms all before it. */
+    /** The gateway's place stands still behind a resend, while the session store is restated and the client confirms all before it. */
     @Test
     void aTrimMayPassThePlaceFromWhichTheGatewaySends() {
         world.network().window(4096);

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.client.Client;
 import kestrel.client.TransferBatch;
-import kestrel.fix.Seats;
+import kestrel.fix.SessionQuotas;
 import kestrel.history.Historian;
 import kestrel.history.Page;
 import kestrel.history.Search;
@@ -54,7 +54,7 @@ abstract class FixScene {
             .with(Setting.SLOW_MARGIN_MS, 500);
 
     final World world = new World(1);
-    final Map<String, FixGateway> doors = new HashMap<>();
+    final Map<String, FixGateway> apis = new HashMap<>();
     final Cluster cluster;
     final ScriptedFirm ann;
     final ScriptedFirm bob;
@@ -85,7 +85,7 @@ abstract class FixScene {
                 List.of(new Asset(0, "X", 0), new Asset(1, "Y", 0)),
                 List.of(new Pair(0, "A", 0, 1, 1, 1, 0, 0, 1000, 0), new Pair(1, "B", 0, 1, 1, 1, 0, 0, 1000, 1)));
         cluster = new Cluster(world, new Blueprint(drawn.spec(), drawn.venue().withListing(listing)));
-        FixGateway.install(cluster, () -> new Seats(sessionsBudgetBytes), doors::put);
+        FixGateway.install(cluster, () -> new SessionQuotas(sessionsBudgetBytes), apis::put);
         deskHost = world.host("desk");
         desk = deskHost.start(platform ->
                 new Client(platform, cluster.blueprint.clientOptions(1).accounts(Accounts.none()), _ -> {}));

@@ -93,7 +93,7 @@ class FullBudgetTest {
                 .filter(machine -> machine.isFunds() && !machine.leads())
                 .findFirst()
                 .orElseThrow();
-        Runnable cure = Illness.SLOW_DISK.inflict(world, cluster, follower);
+        Runnable cure = DegradationKind.SLOW_DISK.inflict(world, cluster, follower);
         senders.forEach(Sender::flood);
         world.runFor(Duration.ofSeconds(40));
         assertThat(refusals).as(cluster::describe).isZero();
@@ -103,7 +103,7 @@ class FullBudgetTest {
         assertThat(end).isGreaterThan(BUDGET_BYTES);
         within(
                 10,
-                () -> new Copy(ServiceNames.funds(0), follower)
+                () -> new ServiceReplica(ServiceNames.funds(0), follower)
                         .status()
                         .filter(status -> status.settled() >= end)
                         .isPresent());

@@ -202,7 +202,10 @@ class GrowthTest {
         market.within(10, () -> market.world.rarePaths().containsKey(RarePath.LOG_FORKED));
         market.pass(1);
 
-        assertThat(new Copy(ServiceNames.funds(1), away).status().orElseThrow().waitsFor())
+        assertThat(new ServiceReplica(ServiceNames.funds(1), away)
+                        .status()
+                        .orElseThrow()
+                        .waitsFor())
                 .contains("waiting to hear from");
     }
 
@@ -272,7 +275,7 @@ class GrowthTest {
                 new Folder(disk, Store.logPath(service), 0).numbers(".segment").getFirst();
         market.pass(2);
 
-        assertThat(new Copy(service, members.getLast()).logEnd()).isLessThan(start);
+        assertThat(new ServiceReplica(service, members.getLast()).logEnd()).isLessThan(start);
         assertThat(members.getFirst().sources())
                 .allMatch(source -> source.store().log() != null);
         market.within(5, market.cluster::isLive);
@@ -420,7 +423,7 @@ class GrowthTest {
         market.within(
                 2,
                 () -> added.stream()
-                        .allMatch(member -> new Copy(ServiceNames.funds(1), member)
+                        .allMatch(member -> new ServiceReplica(ServiceNames.funds(1), member)
                                 .status()
                                 .filter(status -> status.live())
                                 .isPresent()));
@@ -510,7 +513,7 @@ class GrowthTest {
                     .findFirst()
                     .orElseThrow();
             List<Machine> members = cluster.holders(ServiceNames.funds(partition));
-            Copy copy = new Copy(ServiceNames.funds(partition), members.getFirst());
+            ServiceReplica copy = new ServiceReplica(ServiceNames.funds(partition), members.getFirst());
             while (copy.logEnd() < 2_000_000) {
                 host.post(() -> {
                     for (int burst = 0; burst < 500; burst++) {

@@ -32,7 +32,7 @@ class ReplacementTest {
         cluster = new Cluster(world, Blueprint.draw(Scenario.draw(random, 0), Allowance.UNLIMITED, random));
         absent = cluster.holders(SERVICE).getFirst();
         survivor = cluster.holders(SERVICE).getLast();
-        await(() -> isWhole(absent) && isWhole(survivor) && new Copy(SERVICE, survivor).logEnd() > 0);
+        await(() -> isWhole(absent) && isWhole(survivor) && new ServiceReplica(SERVICE, survivor).logEnd() > 0);
         world.runFor(Duration.ofSeconds(3));
     }
 

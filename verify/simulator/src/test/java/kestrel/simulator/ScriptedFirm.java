@@ -63,7 +63,7 @@ final class ScriptedFirm {
         return new ScriptedFirm(world, firm, target, host.name() + "-standby");
     }
 
-    /** What funds calls its session, and which places its tape. */
+    /** What funds calls its session, and which places its session store. */
     long sessionName() {
         return Ids.hash(firm + '\1' + target);
     }

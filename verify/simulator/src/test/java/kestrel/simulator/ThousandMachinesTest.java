@@ -7,7 +7,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each seed takes minutes, so they run only with {@code -DthousandMachines}. SharedReadsTest and SicknessTest guard their causes. */
+/** Each seed takes minutes, so they run only with {@code -DthousandMachines}. SharedReadsTest and DegradationTest guard their causes. */
 @EnabledIfSystemProperty(named = "thousandMachines", matches = "true")
 class ThousandMachinesTest {
     @ParameterizedTest

@@ -12,7 +12,7 @@ import kestrel.cli.Invocation;
 import kestrel.cli.input.OrderFile;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.Credential;
-import kestrel.cluster.ailment.Ailment;
+import kestrel.cluster.injection.InjectedFault;
 import kestrel.log.Folder;
 import kestrel.node.Defect;
 import kestrel.protocol.Pair;
@@ -95,11 +95,11 @@ class ConsoleTroubleTest {
     }
 
     @Test
-    void aSickProcessAndThenALostGatewayWithOneLiveOther() throws IOException {
+    void aDegradedProcessAndThenALostGatewayWithOneLiveOther() throws IOException {
         try (TestCluster cluster = new TestCluster(dir, "--gateways=3", "--set=ailments=1")) {
             cluster.succeed("up");
             watch(cluster);
-            Ailment.fullDisk().inflict(cluster.folder, "spare-0");
+            InjectedFault.fullDisk().inflict(cluster.folder, "spare-0");
             browser.await("#verdict.warn", "spare-0 is sick: .*disk");
             browser.await("[data-process=spare-0]", "sick .*disk");
             browser.photograph("sick");

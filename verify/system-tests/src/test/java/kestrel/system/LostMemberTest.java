@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.ailment.Ailment;
+import kestrel.cluster.injection.InjectedFault;
 import kestrel.log.Folder;
 import kestrel.replication.Relocations;
 import kestrel.runtime.FolderDisk;
@@ -121,8 +121,8 @@ class LostMemberTest {
             cluster.succeed("hand-over", "--to=funds-3");
             cluster.handle.processes().kill(List.of("funds-5"));
             List<String> first = cluster.folder.spec().members(0);
-            survivors.forEach(name -> Ailment.cut(first).inflict(cluster.folder, name));
-            first.forEach(name -> Ailment.cut(survivors).inflict(cluster.folder, name));
+            survivors.forEach(name -> InjectedFault.cut(first).inflict(cluster.folder, name));
+            first.forEach(name -> InjectedFault.cut(survivors).inflict(cluster.folder, name));
 
             cluster.succeed("process replace", "funds-5", "--host=0.0.0.0", "--timeout=30");
 

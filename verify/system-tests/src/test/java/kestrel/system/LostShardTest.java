@@ -14,7 +14,7 @@ import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.ClusterFolder;
 import kestrel.log.Folder;
-import kestrel.pipeline.health.Wholeness;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.runtime.FolderDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -159,7 +159,7 @@ class LostShardTest {
                     .contains("not checked: the archive of shard-0")
                     .doesNotContain("shard-1", "violation");
             TestCluster.await(() -> TWINS.stream()
-                    .allMatch(twin -> cluster.logOf(twin, "shard-0").wholeness() == Wholeness.ARCHIVE_LOSS));
+                    .allMatch(twin -> cluster.logOf(twin, "shard-0").wholeness() == ReplicaIntegrity.ARCHIVE_LOSS));
         }
     }
 

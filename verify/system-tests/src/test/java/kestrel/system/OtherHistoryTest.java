@@ -209,7 +209,7 @@ class OtherHistoryTest {
     }
 
     @Test
-    void aRestoredMemberMendsALogThatIsDamagedBeforeTheRestoresEntries() throws IOException {
+    void aRestoredMemberRepairsALogThatIsDamagedBeforeTheRestoresEntries() throws IOException {
         Path dir = files.resolve("restored");
         long backedUp;
         try (TestCluster before = new TestCluster(files.resolve("old"), "--set=snapshot_interval_ms=3600000")) {

@@ -26,7 +26,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
 import kestrel.cluster.LocalProcesses;
 import kestrel.protocol.client.Accounts;
-import kestrel.system.doors.FixPeer;
+import kestrel.system.apis.FixPeer;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

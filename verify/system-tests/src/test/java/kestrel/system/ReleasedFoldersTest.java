@@ -29,7 +29,7 @@ import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.Credential;
 import kestrel.log.Segments;
 import kestrel.platform.Address;
-import kestrel.system.doors.FixPeer;
+import kestrel.system.apis.FixPeer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

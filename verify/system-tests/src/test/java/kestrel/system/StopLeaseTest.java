@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
-import kestrel.cluster.ailment.Ailment;
+import kestrel.cluster.injection.InjectedFault;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Address;
 import org.junit.jupiter.api.Test;
@@ -153,14 +153,14 @@ class StopLeaseTest {
         try (TestCluster cluster = new TestCluster(dir, "--set=mark_out_ms=600000", "--set=ailments=1")) {
             cluster.upAndFund();
             List<String> members = cluster.folder.spec().members(0);
-            members.forEach(name -> Ailment.cut(name.equals("funds-0") ? members : List.of("funds-0"))
+            members.forEach(name -> InjectedFault.cut(name.equals("funds-0") ? members : List.of("funds-0"))
                     .inflict(cluster.folder, name));
             TestCluster.await(() -> members.stream().allMatch(name -> isLive(cluster, name) != name.equals("funds-0")));
 
             Invocation asked = cluster.run("ready-to-stop", "funds-0", "--timeout=5");
             assertThat(asked.code()).as(asked.out()).isNotZero();
 
-            members.forEach(name -> Ailment.NONE.inflict(cluster.folder, name));
+            members.forEach(name -> InjectedFault.NONE.inflict(cluster.folder, name));
             loseDuringMaintenance(cluster, "funds-0", "funds-2");
             cluster.succeed("up");
             cluster.trade(10);

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.cli.Invocation;
 import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ServiceNames;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,8 +33,8 @@ class WholeCopiesTest {
             cluster.succeed("down");
             Path storage = Files.move(cluster.folder.archiveDir(), dir.resolve("storage"));
             cluster.succeed("up");
-            TestCluster.await(() ->
-                    TWINS.stream().allMatch(twin -> ledger(cluster, twin).wholeness() == Wholeness.ARCHIVE_HOLE));
+            TestCluster.await(() -> TWINS.stream()
+                    .allMatch(twin -> ledger(cluster, twin).wholeness() == ReplicaIntegrity.ARCHIVE_HOLE));
 
             assertThat(cluster.succeed("status")).contains("settlement on settlement-1 " + HOLE);
             assertThat(cluster.succeed("status", "--json")).contains("\"whole\":false,\"hole\":\"" + HOLE);
@@ -145,7 +145,7 @@ class WholeCopiesTest {
     }
 
     @Test
-    void damageInTheArchivedFundsLogIsToldAndMended(@TempDir Path dir) throws IOException {
+    void damageInTheArchivedFundsLogIsToldAndRepaired(@TempDir Path dir) throws IOException {
         try (TestCluster cluster = new TestCluster(dir.resolve("k"))) {
             String restore = "restore --from " + dir.resolve("backup");
             cluster.upAndFund();

@@ -68,7 +68,7 @@ public sealed interface ClientMessage {
      * Starts the reports, once a connection. Where the cursor is unset they start at the gateway's own position.
      *
      * @param notices whether the client takes {@link GatewayMessage.Notices}, which it says by giving its place in their lane
-     * @param copyCost above 1 for a door, which spends so many times as much of its time on a report as the gateway's loop does
+     * @param copyCost above 1 for an API, which spends so many times as much of its time on a report as the gateway's loop does
      */
     record Subscribe(Accounts accounts, ReportCursor cursor, boolean notices, int copyCost) implements ClientMessage {
         static final int TYPE = 2;

@@ -16,7 +16,7 @@ public sealed interface Call
                 Call.Hangup,
                 Call.Unread,
                 Call.LiftFence,
-                Call.RequireTape,
+                Call.RequireSessionStore,
                 Call.CancelKeyOrders,
                 Call.ReadBalances,
                 Call.ListBalances,
@@ -30,7 +30,7 @@ public sealed interface Call
                 Call.ReadVenue,
                 Call.Rebook,
                 AccountCall,
-                TapeCall {
+                SessionStoreCall {
     /** A client that gives a call an id from here up has drawn it at random, so any call of its key with that id is a copy. */
     long FIRST_UNIQUE_ID = 1L << 40;
 
@@ -63,10 +63,13 @@ public sealed interface Call
             case AccountCall.ReadLastQuote.TYPE -> new AccountCall.ReadLastQuote(in.varint(), in.varint(), in.count());
             case AccountCall.ReadFills.TYPE -> AccountCall.ReadFills.read(in);
             case AccountCall.Timer.TYPE -> AccountCall.Timer.read(in);
-            case RequireTape.TYPE -> new RequireTape(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
-            case TapeCall.Open.TYPE -> new TapeCall.Open(in.varint(), in.i64(), in.i64(), in.i64(), in.i64());
-            case TapeCall.Read.TYPE -> new TapeCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
-            case TapeCall.Append.TYPE -> TapeCall.Append.read(in);
+            case RequireSessionStore.TYPE ->
+                new RequireSessionStore(in.i64(), in.varint(), in.i64(), in.varint(), in.varint());
+            case SessionStoreCall.Open.TYPE ->
+                new SessionStoreCall.Open(in.varint(), in.i64(), in.i64(), in.i64(), in.i64());
+            case SessionStoreCall.Read.TYPE ->
+                new SessionStoreCall.Read(in.varint(), in.i64(), in.varint(), in.varint());
+            case SessionStoreCall.Append.TYPE -> SessionStoreCall.Append.read(in);
             default -> throw new MalformedException("unknown call " + type);
         };
         if (in.hasRemaining()) {
@@ -298,10 +301,10 @@ public sealed interface Call
     }
 
     /**
-     * Ends the session's attachment unless that generation of the key's tape is sealed up to the position, so that the
-     * requests which follow are dropped, and resent after the next attach. It has no reply. See {@link TapeCall}.
+     * Ends the session's attachment unless that generation of the key's session store is sealed up to the position, so that the
+     * requests which follow are dropped, and resent after the next attach. It has no reply. See {@link SessionStoreCall}.
      */
-    record RequireTape(long session, long epoch, long name, long generation, long position) implements Call {
+    record RequireSessionStore(long session, long epoch, long name, long generation, long position) implements Call {
         static final int TYPE = 51;
 
         @Override

@@ -25,7 +25,7 @@ public sealed interface Reply
                 Reply.Configured,
                 Reply.Unbooked,
                 AccountReply,
-                TapeReply {
+                SessionStoreReply {
     void write(Encoder out);
 
     static Reply read(Decoder in) {
@@ -62,8 +62,8 @@ public sealed interface Reply
             case AccountReply.Fills.TYPE -> AccountReply.Fills.read(in);
             case AccountReply.FillsAllowed.TYPE -> AccountReply.FillsAllowed.read(in);
             case AccountReply.TimerState.TYPE -> AccountReply.TimerState.read(in);
-            case TapeReply.Opened.TYPE ->
-                new TapeReply.Opened(
+            case SessionStoreReply.Opened.TYPE ->
+                new SessionStoreReply.Opened(
                         in.varint(),
                         in.varint(),
                         in.varint(),
@@ -74,8 +74,9 @@ public sealed interface Reply
                         in.varint(),
                         in.flag(),
                         in.flag());
-            case TapeReply.Piece.TYPE -> new TapeReply.Piece(in.varint(), Decoder.of(in.blob()));
-            case TapeReply.Appended.TYPE -> new TapeReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());
+            case SessionStoreReply.Piece.TYPE -> new SessionStoreReply.Piece(in.varint(), Decoder.of(in.blob()));
+            case SessionStoreReply.Appended.TYPE ->
+                new SessionStoreReply.Appended(in.varint(), in.flag(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown reply " + type);
         };
     }

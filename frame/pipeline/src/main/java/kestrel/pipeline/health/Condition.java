@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import kestrel.pipeline.Host;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -18,7 +18,7 @@ import kestrel.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this process is sick. It cannot tell by itself, since that takes a comparison with its peers. So it answers
+ * Whether this process is degraded. It cannot tell by itself, since that takes a comparison with its peers. So it answers
  * the funds members' probes with what it measures, and keeps the verdicts that they bring.
  */
 public final class Condition implements Agent {
@@ -44,7 +44,7 @@ public final class Condition implements Agent {
         }
     }
 
-    private record Verdict(Sickness sickness, long untilNanos) {}
+    private record Verdict(Degradation degradation, long untilNanos) {}
 
     private final Mesh mesh;
     private final long startMicros;
@@ -56,7 +56,7 @@ public final class Condition implements Agent {
     private long diskNanos;
     private long usualLateNanos;
     private boolean diskFull;
-    private @Nullable Sickness sickness;
+    private @Nullable Degradation degradation;
     private volatile Warming warming = Warming.NO;
     private long tickAt;
     private long ticks;
@@ -73,7 +73,7 @@ public final class Condition implements Agent {
         });
         mesh.onCall(MessageType.PROBE, (question, answer) -> {
             if (question.hasRemaining()) {
-                onVerdict(question.text(), Sickness.read(question));
+                onVerdict(question.text(), Degradation.read(question));
             }
             Signs signs = signs();
             answer.accept(new Encoder(32)
@@ -111,7 +111,7 @@ public final class Condition implements Agent {
     }
 
     /** Replaces what this judge said before. */
-    public void onVerdict(String judge, @Nullable Sickness found) {
+    public void onVerdict(String judge, @Nullable Degradation found) {
         if (found == null) {
             verdicts.remove(judge);
         } else {
@@ -121,8 +121,8 @@ public final class Condition implements Agent {
     }
 
     /** Null while it is well. */
-    public @Nullable Sickness sickness() {
-        return sickness;
+    public @Nullable Degradation degradation() {
+        return degradation;
     }
 
     public Signs signs() {
@@ -133,8 +133,8 @@ public final class Condition implements Agent {
     }
 
     public void report(Vitals out) {
-        for (Sickness cause : Sickness.values()) {
-            out.add(Vital.SICK, Words.of(cause), cause == sickness);
+        for (Degradation cause : Degradation.values()) {
+            out.add(Vital.SICK, Words.of(cause), cause == degradation);
         }
     }
 
@@ -144,7 +144,7 @@ public final class Condition implements Agent {
             lateNanos[(int) (ticks++ % LATENESS_TICKS)] = nowNanos - tickAt;
             // One long turn is a hiccup, which the judge outwaits. Only those that keep coming excuse anything.
             usualLateNanos = Arrays.stream(lateNanos).sorted().toArray()[LATENESS_TICKS - 2];
-            tickAt = Upkeep.nextTick(nowNanos);
+            tickAt = MaintenanceSchedule.nextTick(nowNanos);
             timeDisk(nowNanos);
             if (verdicts.values().removeIf(verdict -> nowNanos >= verdict.untilNanos)) {
                 review();
@@ -165,14 +165,14 @@ public final class Condition implements Agent {
     }
 
     private void review() {
-        Sickness found = diskFull ? Sickness.FULL_DISK : null;
+        Degradation found = diskFull ? Degradation.FULL_DISK : null;
         for (Verdict verdict : verdicts.values()) {
-            found = Sickness.graver(found, verdict.sickness);
+            found = Degradation.graver(found, verdict.degradation);
         }
-        if (found == sickness) {
+        if (found == degradation) {
             return;
         }
-        sickness = found;
+        degradation = found;
         if (found == null) {
             mesh.platform().note("is well again");
         } else {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What each process tells the funds members about itself.
  *
  * @param liveServices the placement indexes of the derived services that it runs and that have caught up
- * @param wholeServices those of them that are {@link Wholeness#WHOLE}, or would be but for a shard's archive
+ * @param wholeServices those of them that are {@link ReplicaIntegrity#WHOLE}, or would be but for a shard's archive
  * @param lacksOnlyArchive whether it runs settlement, which is live and would be whole but for its archive
  * @param shortOfDisk whether its own logs are taking up its room, so that no more orders may be added to them
  */
@@ -18,14 +18,14 @@ public record Health(
         List<Integer> liveServices,
         List<Integer> wholeServices,
         boolean lacksOnlyArchive,
-        @Nullable Sickness sickness) {
+        @Nullable Degradation degradation) {
     public void write(Encoder out) {
         out.flag(shortOfDisk).list(liveServices, (index, item) -> item.varint(index));
         out.list(wholeServices, (index, item) -> item.varint(index));
-        Sickness.write(sickness, out.flag(lacksOnlyArchive));
+        Degradation.write(degradation, out.flag(lacksOnlyArchive));
     }
 
     public static Health read(Decoder in) {
-        return new Health(in.flag(), in.list(Decoder::count), in.list(Decoder::count), in.flag(), Sickness.read(in));
+        return new Health(in.flag(), in.list(Decoder::count), in.list(Decoder::count), in.flag(), Degradation.read(in));
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a process says of itself. It is live once all that it runs has caught up.
  *
- * @param sickness why it is passed over, or null while it is well
+ * @param degradation why it is passed over, or null while it is well
  */
 public record ProcessStatus(
         boolean live,
@@ -19,7 +19,7 @@ public record ProcessStatus(
         long diskBytes,
         long snapshotStallNanos,
         List<ServiceStatus> services,
-        @Nullable Sickness sickness,
+        @Nullable Degradation degradation,
         Warming warming,
         Release release) {
     private static final String SHARD_PREFIX = ServiceNames.shard(0).replace("0", "");
@@ -30,12 +30,12 @@ public record ProcessStatus(
             long diskBytes,
             long snapshotStallNanos,
             List<ServiceStatus> services,
-            @Nullable Sickness sickness) {
-        this(live, leader, diskBytes, snapshotStallNanos, services, sickness, Warming.NO, Release.THIS);
+            @Nullable Degradation degradation) {
+        this(live, leader, diskBytes, snapshotStallNanos, services, degradation, Warming.NO, Release.THIS);
     }
 
     public ProcessStatus with(Warming now) {
-        return new ProcessStatus(live, leader, diskBytes, snapshotStallNanos, services, sickness, now, release);
+        return new ProcessStatus(live, leader, diskBytes, snapshotStallNanos, services, degradation, now, release);
     }
 
     /** The matching shards that it runs. */
@@ -54,7 +54,7 @@ public record ProcessStatus(
 
     public void write(Encoder out) {
         out.flag(live).flag(leader).varint(diskBytes).varint(snapshotStallNanos).list(services, ServiceStatus::write);
-        Sickness.write(sickness, out);
+        Degradation.write(degradation, out);
         release.write(out.code(warming));
     }
 
@@ -65,7 +65,7 @@ public record ProcessStatus(
                 in.varint(),
                 in.varint(),
                 in.list(ServiceStatus::read),
-                Sickness.read(in),
+                Degradation.read(in),
                 in.code(Warming.values()),
                 Release.read(in));
     }

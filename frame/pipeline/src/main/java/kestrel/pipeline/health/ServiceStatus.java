@@ -21,7 +21,7 @@ import kestrel.protocol.Encoder;
 public record ServiceStatus(
         String service,
         boolean live,
-        Wholeness wholeness,
+        ReplicaIntegrity wholeness,
         List<Hole> lost,
         long start,
         long end,
@@ -44,7 +44,7 @@ public record ServiceStatus(
         return new ServiceStatus(
                 service,
                 false,
-                Wholeness.LOG_HOLE,
+                ReplicaIntegrity.LOG_HOLE,
                 List.of(),
                 0,
                 0,
@@ -80,7 +80,7 @@ public record ServiceStatus(
         return new ServiceStatus(
                 in.text(),
                 in.flag(),
-                in.code(Wholeness.values()),
+                in.code(ReplicaIntegrity.values()),
                 in.list(Hole::read),
                 in.varint(),
                 in.varint(),

@@ -59,7 +59,7 @@ public final class Leaders {
         watchNewPartitions();
         mesh.onLinkChange(this::onLinkChange);
         mesh.on(MessageType.LEADER, this::onLeader);
-        mesh.on(MessageType.WHEREABOUTS, (_, message) -> learn(Whereabouts.read(message)));
+        mesh.on(MessageType.WHEREABOUTS, (_, message) -> learn(MemberAddresses.read(message)));
         mesh.on(MessageType.VENUE_TAKEN, (_, message) -> {
             Map<Integer, Long> next = new HashMap<>(takenVersions);
             next.merge(message.count(), message.varint(), Math::max);
@@ -135,7 +135,7 @@ public final class Leaders {
         boolean ended = history != History.UNKNOWN && committed.listing().history() != history;
         if (!ended && (venue == null || committed.version() > venue.version())) {
             placement = committed.placement();
-            enrol(Whereabouts.of(committed));
+            enrol(MemberAddresses.of(committed));
             watchNewPartitions();
             if (needsEveryPartition && committed.listing().partitions() > partitions.length) {
                 throw new ConfigurationException(
@@ -163,7 +163,7 @@ public final class Leaders {
     public void presume(Placement stored) {
         if (venue == null) {
             placement = stored;
-            enrol(Whereabouts.NONE);
+            enrol(MemberAddresses.NONE);
         }
     }
 
@@ -174,11 +174,11 @@ public final class Leaders {
 
     /** From now on the member is dialled at its successor's address, and no other machine is taken for it. */
     public void relocate(Relocation given) {
-        learn(Whereabouts.of(List.of(given)));
+        learn(MemberAddresses.of(List.of(given)));
     }
 
     /** Takes what another process knows, or this one knew before its start. */
-    public void learn(Whereabouts told) {
+    public void learn(MemberAddresses told) {
         if (history == History.UNKNOWN || told.history() == History.UNKNOWN || told.history() == history) {
             enrol(told);
         }
@@ -189,8 +189,8 @@ public final class Leaders {
         moveListener = listener;
     }
 
-    private void enrol(Whereabouts told) {
-        Whereabouts before = mesh.whereabouts();
+    private void enrol(MemberAddresses told) {
+        MemberAddresses before = mesh.whereabouts();
         mesh.enrol(placement, before.and(told));
         if (!mesh.whereabouts().placesAllAs(before)) {
             moveListener.run();

@@ -34,7 +34,7 @@ public final class Link {
 
     private final long serial;
     private final Decoder incoming = new Decoder();
-    private final Map<Long, Gate> gates = new HashMap<>();
+    private final Map<Long, SendPacer> gates = new HashMap<>();
     private final Map<Long, Consumer<@Nullable Decoder>> calls = new LinkedHashMap<>();
     private @Nullable Address address;
     private String peer;
@@ -170,8 +170,8 @@ public final class Link {
         address = newAddress;
     }
 
-    public Gate gate(long paceNanos) {
-        return gates.computeIfAbsent(paceNanos, Gate::new);
+    public SendPacer gate(long paceNanos) {
+        return gates.computeIfAbsent(paceNanos, SendPacer::new);
     }
 
     /** Whether an accepted link has ended, as it does for good. */

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import kestrel.pipeline.Upkeep;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Secrets;
@@ -62,7 +62,7 @@ public final class Mesh implements Agent {
     private VersionRange versions;
     private @Nullable UnknownFormatException outdated;
     private boolean superseded;
-    private Whereabouts whereabouts = Whereabouts.NONE;
+    private MemberAddresses whereabouts = MemberAddresses.NONE;
     private @Nullable String lastRefusal;
     private long linkSerial;
     private long tickAt;
@@ -105,7 +105,7 @@ public final class Mesh implements Agent {
     }
 
     /** Takes the funds log's word on which processes there are, and where. */
-    void enrol(Placement placement, Whereabouts known) {
+    void enrol(Placement placement, MemberAddresses known) {
         whereabouts = known;
         links.forEach(Link::reviewDialer);
         ClusterSpec before = spec;
@@ -142,7 +142,7 @@ public final class Mesh implements Agent {
         return openLinks(process).stream().anyMatch(link -> !link.equals(dialled.get(process)));
     }
 
-    public Whereabouts whereabouts() {
+    public MemberAddresses whereabouts() {
         return whereabouts;
     }
 
@@ -217,7 +217,7 @@ public final class Mesh implements Agent {
     }
 
     private static long tickNanos(long timeoutNanos) {
-        return Math.min(Upkeep.TICK_NANOS, timeoutNanos / 8);
+        return Math.min(MaintenanceSchedule.TICK_NANOS, timeoutNanos / 8);
     }
 
     /** The link to a process, dialled from now on. An old placement may name one that has gone; its link stays closed. */

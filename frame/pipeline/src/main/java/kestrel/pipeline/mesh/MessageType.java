@@ -97,7 +97,7 @@ public enum MessageType {
     HISTORY_ENDED,
     /** Gives a funds member a {@link Relocation}. The answer says whether it has that on its disk. */
     RELOCATE,
-    /** From a funds member, as a link opens, and after each change: the {@link Whereabouts} on its disk. */
+    /** From a funds member, as a link opens, and after each change: the {@link MemberAddresses} on its disk. */
     WHEREABOUTS,
     /** Asks a funds member on the same host for its process id. */
     ASK_PROCESS_ID,

@@ -10,9 +10,9 @@ public enum Setting {
     MARK_OUT_MS(3000, 10),
     /** The same, for a member that was given leave to stop. */
     MAINTENANCE_MS(300_000, 10),
-    /** A process is sick if others wait for it twice as long as for its peers, and this much more. */
+    /** A process is degraded if others wait for it twice as long as for its peers, and this much more. */
     SLOW_MARGIN_MS(15, 1),
-    /** Absence or sickness after which a twin is started on another process. */
+    /** Absence or degradation after which a twin is started on another process. */
     REPLACE_TWIN_MS(60_000, 10),
     /** How long a funds member may be out and silent, before a spare's machine takes its place. */
     REPLACE_MEMBER_MS(60_000, 10),
@@ -42,7 +42,7 @@ public enum Setting {
     MEMORY_BYTES(0, 0),
     /**
      * 1 lets chaos runs make a test cluster's machines slow, full or cut off. Other clusters ignore it. It is off since
-     * it only does harm: turn it on to test that a sick machine is passed over. It has no gain to measure, and no
+     * it only does harm: turn it on to test that a degraded machine is passed over. It has no gain to measure, and no
      * journal entry; the nearest is journal/sick-machines.md.
      */
     AILMENTS(0, 0),
@@ -91,7 +91,7 @@ public enum Setting {
     SCRUB_BYTES_PER_SECOND(8 << 20, 1 << 20),
     /** What one process may hold. New orders are refused at three quarters of it, which is 360 million requests' results and some slack. */
     DISK_BUDGET_BYTES(16L << 30, 4096),
-    /** With less than this free a process is sick or, if its own logs have filled the device, new orders are refused. */
+    /** With less than this free a process is degraded or, if its own logs have filled the device, new orders are refused. */
     DISK_RESERVE_BYTES(512 << 20, 0);
 
     final long standard;

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.log.SnapshotHeader;
 import kestrel.pipeline.stream.LaneCursors;
+import kestrel.pipeline.stream.PreferredReplicas;
 import kestrel.pipeline.stream.StreamSpec;
-import kestrel.pipeline.stream.Suppliers;
 import kestrel.pipeline.stream.Upstreams;
 import kestrel.protocol.Split;
 import kestrel.protocol.Venue;
@@ -141,10 +141,10 @@ public record Wiring(ClusterSpec spec, Venue venue) {
     public List<List<String>> laneCopies(int turn) {
         List<List<String>> lanes = venue.placement().twins().subList(0, shards() + 1);
         if (spec.isSpread()) {
-            return Suppliers.few(lanes, turn);
+            return PreferredReplicas.few(lanes, turn);
         }
         // On one host all prefer the same twins, so that the others can work at leisure.
-        return supplierCount(lanes) > FEW_SUPPLIERS ? Suppliers.few(lanes, 0) : lanes;
+        return supplierCount(lanes) > FEW_SUPPLIERS ? PreferredReplicas.few(lanes, 0) : lanes;
     }
 
     /** The input that comes first within a stamp: deposits go before the orders that spend them. */

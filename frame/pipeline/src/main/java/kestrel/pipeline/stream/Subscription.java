@@ -6,9 +6,9 @@ import kestrel.log.Cursor;
 import kestrel.log.Entry;
 import kestrel.log.Log;
 import kestrel.pipeline.Host;
-import kestrel.pipeline.mesh.Gate;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.mesh.SendPacer;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
@@ -40,8 +40,8 @@ final class Subscription {
     private final Source source;
     private final Log log;
     private final boolean active;
-    private final Gate entryGate;
-    private final Gate progressGate;
+    private final SendPacer entryGate;
+    private final SendPacer progressGate;
 
     private long grantedBytes;
     private long sentBytes;
@@ -320,7 +320,7 @@ final class Subscription {
     }
 
     private void endUnread() {
-        StreamEnd failure = source.store().isMending() ? StreamEnd.REPAIRING : StreamEnd.UNREADABLE;
+        StreamEnd failure = source.store().isRepairing() ? StreamEnd.REPAIRING : StreamEnd.UNREADABLE;
         end(isTrimmed() ? StreamEnd.TRIMMED : failure);
     }
 

@@ -32,8 +32,8 @@ public final class Upstream {
     private final @Nullable Cursor claimed;
     private StreamSpec spec;
     private StreamBuffer buffer;
-    private List<UpstreamCopy> copies = List.of();
-    private @Nullable UpstreamCopy active;
+    private List<UpstreamReplica> copies = List.of();
+    private @Nullable UpstreamReplica active;
     private long receivedBytes;
     private long grantedBytes;
     private long servedAt;
@@ -205,10 +205,10 @@ public final class Upstream {
 
     /** Changes the processes that hold the log; the first is preferred. */
     public void useCopies(List<String> processes) {
-        List<UpstreamCopy> old = new ArrayList<>(copies);
-        List<UpstreamCopy> next = new ArrayList<>();
+        List<UpstreamReplica> old = new ArrayList<>(copies);
+        List<UpstreamReplica> next = new ArrayList<>();
         for (String process : processes) {
-            UpstreamCopy copy = old.stream()
+            UpstreamReplica copy = old.stream()
                     .filter(known -> known.link.peer().equals(process))
                     .findFirst()
                     .orElseGet(() -> all.newCopy(this, process));
@@ -283,7 +283,7 @@ public final class Upstream {
     }
 
     /** Returns false if the copy has only repeated the cursor, which it does before it tries to read. */
-    boolean onEntries(UpstreamCopy from, Decoder message) {
+    boolean onEntries(UpstreamReplica from, Decoder message) {
         Invariant.check(from.equals(active), "entries come from the copy in use");
         long before = buffer.receivedPosition();
         receivedBytes += buffer.receive(message);
@@ -300,7 +300,7 @@ public final class Upstream {
         }
         anyEnded = false;
         for (int i = 0; i < copies.size(); i++) {
-            UpstreamCopy copy = copies.get(i);
+            UpstreamReplica copy = copies.get(i);
             anyEnded |= copy.ended != null;
             if (!copy.isSubscribed() && copy.ended != StreamEnd.DIVERGED) {
                 if (nowNanos >= copy.retryAt()) {
@@ -326,7 +326,7 @@ public final class Upstream {
         return Math.min(deadline, watchRivals(nowNanos, Objects.requireNonNull(active)));
     }
 
-    private long watchRivals(long nowNanos, UpstreamCopy current) {
+    private long watchRivals(long nowNanos, UpstreamReplica current) {
         if (overtakenAt != NONE && !isAhead(rivalPosition, rivalWatermark, current)) {
             if (rivalHasEntries) {
                 lateTimes = nowNanos - overtakenAt > LATE_NANOS ? lateTimes + 1 : 0;
@@ -339,9 +339,9 @@ public final class Upstream {
         if (overtakenAt != NONE && nowNanos < overtakenAt + OVERTAKEN_NANOS) {
             return overtakenAt + OVERTAKEN_NANOS;
         }
-        UpstreamCopy rival = null;
+        UpstreamReplica rival = null;
         for (int i = 0; i < copies.size(); i++) {
-            UpstreamCopy copy = copies.get(i);
+            UpstreamReplica copy = copies.get(i);
             if (copy.isServing() && isAhead(copy.tipPosition, copy.tipWatermark, rival == null ? current : rival)) {
                 rival = copy;
             }
@@ -364,12 +364,12 @@ public final class Upstream {
     }
 
     /** Only where a client waits, and where one machine can be slower than another. */
-    private boolean leaveSlowCopy(long nowNanos, UpstreamCopy current) {
+    private boolean leaveSlowCopy(long nowNanos, UpstreamReplica current) {
         lateTimes = 0;
         if (!isSpread || spec.paceNanos() > 0 || slowedNanos > 0) {
             return false;
         }
-        for (UpstreamCopy copy : copies) {
+        for (UpstreamReplica copy : copies) {
             if (!copy.equals(current) && copy.isServing() && copy.live && !copy.busy && nowNanos >= copy.shunnedUntil) {
                 current.shunnedUntil = nowNanos + SHUNNED_NANOS;
                 activate(copy);
@@ -379,16 +379,16 @@ public final class Upstream {
         return false;
     }
 
-    private static boolean isAhead(long position, long watermark, UpstreamCopy of) {
+    private static boolean isAhead(long position, long watermark, UpstreamReplica of) {
         return !of.answered || position > of.tipPosition || (position == of.tipPosition && watermark > of.tipWatermark);
     }
 
     /** Has the standbys compare their history with ours, and moves to a preferred copy that is keeping up. */
-    private void review(long nowNanos, UpstreamCopy current) {
+    private void review(long nowNanos, UpstreamReplica current) {
         reviewAt = nowNanos + REVIEW_NANOS;
         Cursor received = buffer.received();
-        UpstreamCopy preferred = null;
-        for (UpstreamCopy copy : copies) {
+        UpstreamReplica preferred = null;
+        for (UpstreamReplica copy : copies) {
             if (copy.isServing() && received != null) {
                 copy.checkChain(received);
                 boolean keepsUp = copy.tipPosition >= current.tipPosition
@@ -411,11 +411,11 @@ public final class Upstream {
     }
 
     /** The copy to try when none is in use: one known to be live and not busy if possible, else any that may answer. */
-    private @Nullable UpstreamCopy best(long nowNanos) {
-        UpstreamCopy best = null;
+    private @Nullable UpstreamReplica best(long nowNanos) {
+        UpstreamReplica best = null;
         int bestRank = 0;
         for (int i = 0; i < copies.size(); i++) {
-            UpstreamCopy copy = copies.get(i);
+            UpstreamReplica copy = copies.get(i);
             int rank;
             if (copy.isServing() && copy.ended == null) {
                 rank = !copy.live ? 3 : copy.busy ? 4 : 5;
@@ -432,7 +432,7 @@ public final class Upstream {
         return best;
     }
 
-    private void activate(@Nullable UpstreamCopy copy) {
+    private void activate(@Nullable UpstreamReplica copy) {
         if (copy == null) {
             return;
         }

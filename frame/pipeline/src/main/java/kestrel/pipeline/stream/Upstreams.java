@@ -17,7 +17,7 @@ public final class Upstreams implements Agent {
 
     private final Mesh mesh;
     private final List<Upstream> streams = new ArrayList<>();
-    private final List<@Nullable UpstreamCopy> slots = new ArrayList<>();
+    private final List<@Nullable UpstreamReplica> slots = new ArrayList<>();
     private final ArrayDeque<Upstream> stirred = new ArrayDeque<>();
     private long serial;
     private long dueNanos = IDLE;
@@ -27,13 +27,13 @@ public final class Upstreams implements Agent {
         this.mesh = mesh;
         mesh.onLinkChange(_ -> sweepNanos = 0);
         mesh.on(MessageType.STREAM_DATA, (_, message) -> {
-            UpstreamCopy copy = addressee(message);
+            UpstreamReplica copy = addressee(message);
             if (copy != null) {
                 copy.onData(message);
             }
         });
         mesh.on(MessageType.STREAM_END, (_, message) -> {
-            UpstreamCopy copy = addressee(message);
+            UpstreamReplica copy = addressee(message);
             if (copy != null) {
                 copy.onEnd(message.code(StreamEnd.values()), mesh.platform().nanos());
             }
@@ -98,18 +98,18 @@ public final class Upstreams implements Agent {
         return ++serial;
     }
 
-    UpstreamCopy newCopy(Upstream stream, String process) {
+    UpstreamReplica newCopy(Upstream stream, String process) {
         int slot = slots.indexOf(null);
         if (slot < 0) {
             slot = slots.size();
             slots.add(null);
         }
-        UpstreamCopy copy = new UpstreamCopy(stream, mesh.link(process), slot);
+        UpstreamReplica copy = new UpstreamReplica(stream, mesh.link(process), slot);
         slots.set(slot, copy);
         return copy;
     }
 
-    void release(UpstreamCopy copy) {
+    void release(UpstreamReplica copy) {
         copy.unsubscribe();
         slots.set(copy.slot(), null);
     }
@@ -120,8 +120,8 @@ public final class Upstreams implements Agent {
         stream.stirred = true;
     }
 
-    private @Nullable UpstreamCopy addressee(Decoder message) {
-        UpstreamCopy copy = slots.get(message.count());
+    private @Nullable UpstreamReplica addressee(Decoder message) {
+        UpstreamReplica copy = slots.get(message.count());
         return copy != null && copy.isCurrent(message.varint()) ? copy : null;
     }
 }

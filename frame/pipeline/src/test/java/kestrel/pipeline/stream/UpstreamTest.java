@@ -11,8 +11,8 @@ import java.util.SplittableRandom;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
 import kestrel.pipeline.Rig;
+import kestrel.pipeline.SessionStore;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.Tape;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Encoder;
@@ -144,7 +144,7 @@ class UpstreamTest {
     void saysSoWhenEveryCopyHasTrimmedItsPosition() {
         Twins twins = new Twins(1);
         twins.recordAndTake(100);
-        twins.stream.pin(Tape.CONSUMER, twins.stream.position());
+        twins.stream.pin(SessionStore.CONSUMER, twins.stream.position());
         twins.rig.await(() -> twins.a.status().start() > 0 && twins.b.status().start() > 0);
 
         Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
@@ -164,7 +164,7 @@ class UpstreamTest {
         twins.rig.runMillis(5000);
         assertThat(late.isUnreadableEverywhere()).isFalse();
 
-        twins.rig.tape("b", "tape");
+        twins.rig.sessionStore("b", "tape");
         twins.rig.await(late::hasNext);
         assertThat(late.stamp()).isEqualTo(1);
     }
@@ -177,7 +177,7 @@ class UpstreamTest {
             twins.rig.world.host(copy).kill();
             twins.damageFirstEntry(copy);
         }
-        List.of("a", "b").forEach(copy -> twins.rig.tape(copy, "tape"));
+        List.of("a", "b").forEach(copy -> twins.rig.sessionStore(copy, "tape"));
 
         Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
 
@@ -220,8 +220,8 @@ class UpstreamTest {
 
     private static final class Twins {
         final Rig rig;
-        final Tape a;
-        final Tape b;
+        final SessionStore a;
+        final SessionStore b;
         final Upstreams upstreams;
         final Upstream stream;
         final List<Long> taken = new ArrayList<>();
@@ -229,8 +229,8 @@ class UpstreamTest {
 
         Twins(long seed) {
             rig = new Rig(seed);
-            a = rig.tape("a", "tape");
-            b = rig.tape("b", "tape");
+            a = rig.sessionStore("a", "tape");
+            b = rig.sessionStore("b", "tape");
             upstreams = rig.tool(this::take);
             stream = upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
         }

@@ -103,9 +103,9 @@ final class Election {
     }
 
     /** A request for a vote. */
-    record Ask(boolean pre, long term, Handicap handicap, Tail tail) {
+    record Ask(boolean pre, long term, LeaderPenalty handicap, Tail tail) {
         static Ask read(Decoder in) {
-            return new Ask(in.flag(), in.varint(), Handicap.read(in), Tail.read(in));
+            return new Ask(in.flag(), in.varint(), LeaderPenalty.read(in), Tail.read(in));
         }
     }
 

@@ -8,11 +8,11 @@ import kestrel.log.RecordFile;
 import kestrel.pipeline.Host;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.mesh.Link;
-import kestrel.pipeline.mesh.Whereabouts;
+import kestrel.pipeline.mesh.MemberAddresses;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
-import kestrel.platform.Partner;
+import kestrel.platform.OffloadThread;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -28,14 +28,14 @@ public final class Group {
 
     public final Host host;
     /** Runs the funds machine. */
-    public final Partner partner;
+    public final OffloadThread offloadThread;
 
     public final int partition;
     public final int self;
     public final List<Peer> peers = new ArrayList<>();
     public final long timeoutNanos;
     public final Incarnations incarnations;
-    final Patience patience;
+    final ElectionTimeout patience;
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
 
@@ -45,7 +45,7 @@ public final class Group {
     /** Whether this member is out, and has heard from only one other since its start. */
     boolean restsOnOneWord;
 
-    public Handicap handicap = Handicap.NONE;
+    public LeaderPenalty handicap = LeaderPenalty.NONE;
 
     /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */
     public boolean mayStop;
@@ -62,19 +62,19 @@ public final class Group {
     private long skewMicros;
     private long lastStamp;
     private long quietSince;
-    private Whereabouts whereabouts = Whereabouts.NONE;
-    private List<Whereabouts.Tenure> tenures = List.of();
+    private MemberAddresses whereabouts = MemberAddresses.NONE;
+    private List<MemberAddresses.Tenure> tenures = List.of();
 
     public record Peer(int index, Link link) {}
 
     public Group(Host host, int partition) {
         this.host = host;
-        partner = host.platform().newPartner("funds");
+        offloadThread = host.platform().newOffloadThread("funds");
         this.partition = partition;
         names = host.mesh().spec().members(partition);
         self = names.indexOf(host.mesh().self());
         timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
-        patience = new Patience(timeoutNanos);
+        patience = new ElectionTimeout(timeoutNanos);
         quietSince = host.platform().nanos();
         for (int index = 0; index < names.size(); index++) {
             if (index != self) {
@@ -184,8 +184,8 @@ public final class Group {
     }
 
     /** Which machine this member takes each of the three to be. */
-    List<Whereabouts.Tenure> tenures() {
-        Whereabouts now = host.mesh().whereabouts();
+    List<MemberAddresses.Tenure> tenures() {
+        MemberAddresses now = host.mesh().whereabouts();
         if (tenures.isEmpty() || !now.equals(whereabouts)) {
             tenures = names.stream().map(now::tenure).toList();
         }

@@ -15,8 +15,8 @@ import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Content;
 import kestrel.protocol.payout.PayoutRecord.Moved;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ public final class PayoutFiles {
     }
 
     /** No other errand, of any venue, may ever have the same {@code draftId}. */
-    public Report run(WitnessErrand errand, long draftId) {
+    public Report run(WitnessRequest errand, long draftId) {
         try {
             return attempt(errand, HexFormat.of().toHexDigits(draftId) + ".partial");
         } catch (UncheckedIOException | MalformedException e) {
@@ -51,7 +51,7 @@ public final class PayoutFiles {
         }
     }
 
-    private Report attempt(WitnessErrand errand, String draft) {
+    private Report attempt(WitnessRequest errand, String draft) {
         PayoutCursor cursor = errand.from();
         Content append = errand.append();
         Disk disk = places.apply(cursor.place());

@@ -11,10 +11,10 @@ import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.payout.PayoutRecord;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.replication.site.SiteSpec;
-import kestrel.replication.watch.Lookouts;
+import kestrel.replication.watch.StorageProbeWorkers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +33,8 @@ public final class WitnessCourier {
     private final Map<String, Disk> buckets = new ConcurrentHashMap<>();
 
     private final ArrayDeque<Recorded> uncommitted = new ArrayDeque<>();
-    private @Nullable Lookouts workers;
-    private @Nullable WitnessErrand waiting;
+    private @Nullable StorageProbeWorkers workers;
+    private @Nullable WitnessRequest waiting;
     private long waitsForPosition;
     /** Rises when the errand under way is given up, so that its report is dropped. */
     private long attempt;
@@ -57,7 +57,7 @@ public final class WitnessCourier {
     }
 
     /** The errand starts once the log is safe up to the position. */
-    public void send(WitnessErrand errand, long afterPosition) {
+    public void send(WitnessRequest errand, long afterPosition) {
         waiting = errand;
         waitsForPosition = afterPosition;
     }
@@ -106,8 +106,8 @@ public final class WitnessCourier {
         uncommitted.clear();
     }
 
-    private void start(WitnessErrand errand, long nowNanos) {
-        workers = workers == null ? new Lookouts(platform, "payouts") : workers;
+    private void start(WitnessRequest errand, long nowNanos) {
+        workers = workers == null ? new StorageProbeWorkers(platform, "payouts") : workers;
         overdueAt = nowNanos + PATIENCE_NANOS;
         if (workers.hasRoom()) {
             long started = attempt;

@@ -16,7 +16,7 @@ import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Release;
 import kestrel.protocol.Rulebook;
-import kestrel.replication.watch.Census;
+import kestrel.replication.watch.ClusterHealth;
 
 /** What the other processes of a standby say of themselves. */
 final class OwnProcesses {
@@ -78,7 +78,7 @@ final class OwnProcesses {
         return ledger.wholeness().isHole() && !(ledger.whole() && areInherited);
     }
 
-    void step(Census census, long nowNanos) {
+    void step(ClusterHealth census, long nowNanos) {
         if (nowNanos < askAt) {
             return;
         }

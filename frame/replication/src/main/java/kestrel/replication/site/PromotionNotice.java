@@ -11,11 +11,11 @@ import kestrel.replication.site.WitnessFiles.Verdict;
 public final class PromotionNotice {
     private static final long RETRY_NANOS = 500_000_000;
 
-    private final Witness witness;
+    private final WitnessClient witness;
     private long tryAt;
 
     public PromotionNotice(Group group, SiteSpec.Standby promoted) {
-        witness = new Witness(
+        witness = new WitnessClient(
                 group.host.platform(), promoted.witness(), promoted.pairing(), "promoted-" + group.name(group.self));
     }
 

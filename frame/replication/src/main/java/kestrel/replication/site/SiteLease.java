@@ -42,8 +42,8 @@ public final class SiteLease {
     private final long[] grantedAt = new long[ClusterSpec.MEMBERS];
 
     private Sites sites = Sites.FIRST;
-    private @Nullable Witness witness;
-    private @Nullable Abandonment abandonment;
+    private @Nullable WitnessClient witness;
+    private @Nullable ForcedDetach abandonment;
     private long renewedAt = NEVER;
     private long askAt;
     private long heldAt;
@@ -142,12 +142,12 @@ public final class SiteLease {
     }
 
     @Nullable
-    Witness witness() {
+    WitnessClient witness() {
         return witness;
     }
 
-    Witness open(Sites pair) {
-        return new Witness(
+    WitnessClient open(Sites pair) {
+        return new WitnessClient(
                 group.host.platform(),
                 () -> site.witnesses().apply(pair.witness()),
                 pair.pairing(),
@@ -171,7 +171,7 @@ public final class SiteLease {
         }
         long nowNanos = group.host.platform().nanos();
         if (abandonment == null || !abandonment.isFreshFor(sites, nowNanos)) {
-            abandonment = new Abandonment(witness, sites, nowNanos);
+            abandonment = new ForcedDetach(witness, sites, nowNanos);
         }
         if (!abandonment.hasTried(nowNanos)) {
             return false;
@@ -191,7 +191,7 @@ public final class SiteLease {
         sites = now;
     }
 
-    private void renew(Witness from, long askedAt, long nowNanos) {
+    private void renew(WitnessClient from, long askedAt, long nowNanos) {
         long pairing = sites.pairing();
         if (from.isDue(nowNanos) || (!held && askedAt >= askAt && from.isIdle())) {
             from.read(sites.leaseNanos() / WITNESS_READS_PER_LEASE, () -> onRenewed(pairing, askedAt));

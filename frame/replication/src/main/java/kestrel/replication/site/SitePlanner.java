@@ -100,7 +100,7 @@ public final class SitePlanner {
                     .allMatch(partition -> takenVersions.getOrDefault(partition, 0L) >= drainVersion);
             return isDrained ? logged(current, now.at(Stage.HANDED_OVER)) : null;
         }
-        Witness witness = lease.witness();
+        WitnessClient witness = lease.witness();
         if (witness == null) {
             return null;
         }
@@ -139,7 +139,7 @@ public final class SitePlanner {
 
     private void pair(Venue led, Sites pair, Consumer<String> answer) {
         whyNoStandby(led).ifPresentOrElse(answer, () -> {
-            Witness witness = lease.open(pair);
+            WitnessClient witness = lease.open(pair);
             witness.begin(reached -> {
                 // No message carries the cut.
                 Sites next = pair.withCut(led.sites().cut());
@@ -171,7 +171,7 @@ public final class SitePlanner {
 
     /** A standby that is away cannot be told. So the witness must know before any transfer goes on without it. */
     private void detach(Sites now, Sites next, Consumer<String> answer) {
-        Witness witness = lease.witness();
+        WitnessClient witness = lease.witness();
         if (witness == null || !now.isBound()) {
             answer.accept(now.isBound() ? "" : want(now, next));
         } else {
@@ -182,7 +182,7 @@ public final class SitePlanner {
         }
     }
 
-    private String cannotWrite(Witness witness) {
+    private String cannotWrite(WitnessClient witness) {
         return witness.saysPromoted()
                 ? "the standby has been promoted"
                 : group.name(group.self) + " cannot write to the witness: " + witness.trouble();

@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
+import kestrel.pipeline.MaintenanceSchedule;
 import kestrel.pipeline.Store;
-import kestrel.pipeline.Upkeep;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.platform.Agent;
@@ -18,7 +18,7 @@ import kestrel.replication.consensus.Group;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.StandbyPeers.Stance;
 import kestrel.replication.site.WitnessFiles.Verdict;
-import kestrel.replication.watch.Census;
+import kestrel.replication.watch.ClusterHealth;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,14 +59,14 @@ public final class StandbyMember {
     private final SiteSpec site;
     private final SiteSpec.Standby spec;
     private final Store<?> store;
-    private final Census census;
+    private final ClusterHealth census;
     private final Owner owner;
     private final FollowedSite followed;
     private final StandbyPeers peers;
     /** Null if the venue has one partition. */
     private final @Nullable StandbyCut cut;
 
-    private final Witness witness;
+    private final WitnessClient witness;
     private final Derivation derivation;
     private final OwnProcesses processes;
     private final BitSet liveServices = new BitSet();
@@ -88,7 +88,7 @@ public final class StandbyMember {
     private String shortfall = "it is starting";
     private long tickAt;
 
-    public StandbyMember(Group group, SiteSpec site, Store<?> store, Census census, Owner owner) {
+    public StandbyMember(Group group, SiteSpec site, Store<?> store, ClusterHealth census, Owner owner) {
         this.group = group;
         this.site = site;
         this.store = store;
@@ -99,8 +99,8 @@ public final class StandbyMember {
         peers = new StandbyPeers(group);
         List<Integer> groups = spec.followed().groups();
         cut = groups.size() == 1 ? null : new StandbyCut(group, groups, () -> owner.orderedStamps(site.firstTerm()));
-        witness =
-                new Witness(group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
+        witness = new WitnessClient(
+                group.host.platform(), spec.witness(), spec.pairing(), "standby-" + group.name(group.self));
         derivation = new Derivation(group, spec.twins());
         processes = new OwnProcesses(group.host.mesh(), spec.ledgerGaps());
     }
@@ -129,7 +129,7 @@ public final class StandbyMember {
         long commit = log == null ? 0 : log.commit();
         peers.tell(new StandbyPeers.Word(refuses ? Stance.REFUSES : Stance.FOLLOWS, synced, commit), nowNanos);
         if (speaksForSite() && nowNanos >= tickAt) {
-            tickAt = Upkeep.nextTick(nowNanos);
+            tickAt = MaintenanceSchedule.nextTick(nowNanos);
             shortfall = findShortfall();
             processes.step(census, nowNanos);
             if (owner.loggedVenue() != null) {

@@ -2,7 +2,7 @@ package kestrel.replication.watch;
 
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
-import kestrel.pipeline.mesh.Whereabouts;
+import kestrel.pipeline.mesh.MemberAddresses;
 import kestrel.protocol.Sites;
 
 /** The mark by which a funds member promises a venue that release 0.6.0 restores that it looks for notices in this archive. */
@@ -17,7 +17,7 @@ public interface ArchiveMark {
      *
      * @param isThere whether this is the member's archive, and not what is left while that is away
      */
-    Finding keep(Whereabouts whereabouts, Sites sites, BooleanSupplier isThere);
+    Finding keep(MemberAddresses whereabouts, Sites sites, BooleanSupplier isThere);
 
     /** The same once the upgrade is final. With no marks, a restore by release 0.6.0 opens only on an operator's word. */
     default Finding takeBack(BooleanSupplier isThere) {

@@ -3,8 +3,8 @@ package kestrel.replication.watch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.Health;
-import kestrel.pipeline.health.Sickness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,6 @@ final class DiskRoom {
     }
 
     private static boolean isFull(@Nullable Health health) {
-        return health != null && health.sickness() == Sickness.FULL_DISK;
+        return health != null && health.degradation() == Degradation.FULL_DISK;
     }
 }

@@ -2,7 +2,7 @@ package kestrel.replication.watch;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.health.Degradation;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
     /** @param cause what is wrong with the member if this wait is too long */
-    record Wait(Sickness cause, long nanos, Weight weight) {
-        Wait(Sickness cause, long nanos) {
+    record Wait(Degradation cause, long nanos, Weight weight) {
+        Wait(Degradation cause, long nanos) {
             this(cause, nanos, Weight.USUAL);
         }
     }
@@ -29,14 +29,14 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
         HOLDS_UP_CLIENTS
     }
 
-    private static final Sickness[] CAUSES = Sickness.values();
+    private static final Degradation[] CAUSES = Degradation.values();
     private static final Weight[] WEIGHTS = Weight.values();
     /** Processors of one kind differ by less than this. */
     private static final double SLOWER_TIMES = 1.3;
 
     /** Why the other member would serve clearly better, or null if it would not. Of two flaws the lesser wins. */
     @Nullable
-    Sickness flawBeside(Fitness other, Yardstick usual) {
+    Degradation flawBeside(Fitness other, DegradationRule usual) {
         // They differ for a moment when processes are added.
         if (waits.size() != other.waits.size()) {
             return null;
@@ -49,28 +49,29 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
         // Being behind is mere overload, unless the other would get through the same work sooner.
         boolean behind = lateNanos > usual.marginNanos();
         return behind && theirs.isEmpty() && other.workNanos > 0 && workNanos > SLOWER_TIMES * other.workNanos
-                ? Sickness.SLOW_PROCESSOR
+                ? Degradation.SLOW_PROCESSOR
                 : null;
     }
 
     /** Whether it keeps clients waiting this long where the other would not. */
-    boolean holdsUpClientsBeside(Fitness other, Yardstick usual, long nanos) {
+    boolean holdsUpClientsBeside(Fitness other, DegradationRule usual, long nanos) {
         return waits.size() == other.waits.size()
                 && longerThan(other, usual).stream()
                         .anyMatch(wait -> wait.weight == Weight.HOLDS_UP_CLIENTS && wait.nanos > nanos);
     }
 
     /** Whether it lacks something altogether that the other has. No load explains that. */
-    boolean isCutOffBeside(Fitness other, Yardstick usual) {
-        return waits.size() == other.waits.size() && longest(longerThan(other, usual)) == Yardstick.FOR_EVER;
+    boolean isCutOffBeside(Fitness other, DegradationRule usual) {
+        return waits.size() == other.waits.size() && longest(longerThan(other, usual)) == DegradationRule.FOR_EVER;
     }
 
     /** With that wait, which is the first for a link to funds, raised to at least this. */
     Fitness withFollowerWait(long nanos) {
         List<Wait> raised = new ArrayList<>(waits);
-        int index = waits.stream().map(Wait::cause).toList().indexOf(Sickness.FUNDS_LINK);
+        int index = waits.stream().map(Wait::cause).toList().indexOf(Degradation.FUNDS_LINK);
         raised.set(
-                index, new Wait(Sickness.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos), Weight.HOLDS_UP_CLIENTS));
+                index,
+                new Wait(Degradation.FUNDS_LINK, Math.max(nanos, waits.get(index).nanos), Weight.HOLDS_UP_CLIENTS));
         return new Fitness(raised, lateNanos, workNanos);
     }
 
@@ -86,12 +87,12 @@ record Fitness(List<Wait> waits, long lateNanos, long workNanos) {
                 in.varint());
     }
 
-    private List<Wait> longerThan(Fitness other, Yardstick usual) {
-        Yardstick excusing = usual.excusing(lateNanos);
+    private List<Wait> longerThan(Fitness other, DegradationRule usual) {
+        DegradationRule excusing = usual.excusing(lateNanos);
         List<Wait> longer = new ArrayList<>();
         for (int i = 0; i < waits.size(); i++) {
             // Starvation is what makes such a member late, so lateness cannot excuse it.
-            Yardstick yardstick = waits.get(i).cause == Sickness.BUSY_PROCESSORS ? usual : excusing;
+            DegradationRule yardstick = waits.get(i).cause == Degradation.BUSY_PROCESSORS ? usual : excusing;
             if (waits.get(i).weight != Weight.NONE && yardstick.isWorse(waits.get(i).nanos, other.waits.get(i).nanos)) {
                 longer.add(waits.get(i));
             }

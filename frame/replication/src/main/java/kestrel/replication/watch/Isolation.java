@@ -23,11 +23,11 @@ public final class Isolation {
     private static final int MOVES_AT_ONCE = 8;
 
     private final ClusterSpec spec;
-    private final Census census;
+    private final ClusterHealth census;
     private final List<String> relays;
     private Placement placement;
 
-    private Isolation(ClusterSpec spec, Placement placement, Census census) {
+    private Isolation(ClusterSpec spec, Placement placement, ClusterHealth census) {
         this.spec = spec;
         this.placement = placement;
         this.census = census;
@@ -35,7 +35,7 @@ public final class Isolation {
     }
 
     /** The venue with the next moves begun, or null if none is needed, or none can be made now. */
-    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census) {
+    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth census) {
         Placement before = venue.placement();
         if (before.isolated().isEmpty()
                 || moves(before) > 0
@@ -97,7 +97,7 @@ public final class Isolation {
 
     private boolean isFree(String process) {
         return census.isPresent(process)
-                && !census.isSick(process)
+                && !census.isDegraded(process)
                 && !relays.contains(process)
                 && !placement.isReserved(process);
     }

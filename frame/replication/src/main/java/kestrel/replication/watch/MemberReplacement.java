@@ -7,10 +7,10 @@ import java.util.Set;
 import kestrel.pipeline.health.MemoryUse;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MemberAddresses.Tenure;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relocation;
-import kestrel.pipeline.mesh.Whereabouts.Tenure;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
@@ -48,7 +48,7 @@ public final class MemberReplacement {
     private final Group group;
     private final Mesh mesh;
     private final Leaders leaders;
-    private final Census census;
+    private final ClusterHealth census;
     private long lostAt = NEVER;
     private @Nullable Tenure awaited;
     private long awaitedSince;
@@ -56,7 +56,7 @@ public final class MemberReplacement {
     private int looks;
     private final Set<String> noted = new HashSet<>();
 
-    public MemberReplacement(Group group, Leaders leaders, Census census) {
+    public MemberReplacement(Group group, Leaders leaders, ClusterHealth census) {
         this.group = group;
         this.leaders = leaders;
         this.census = census;

@@ -48,14 +48,14 @@ final class Probes {
     }
 
     private final Mesh mesh;
-    private final Yardstick yardstick;
+    private final DegradationRule yardstick;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
     private final Set<Link> askers = new HashSet<>();
     private long ticks;
 
     Probes(Group group) {
         mesh = group.host.mesh();
-        yardstick = Yardstick.of(group.host.tuning());
+        yardstick = DegradationRule.of(group.host.tuning());
         group.peers.forEach(peer -> probes.put(peer.link().peer(), new Probe(peer.link(), true)));
         mesh.on(MessageType.ASK_PROBES, (from, _) -> {
             if (group.indexOf(from) < 0) {
@@ -83,7 +83,7 @@ final class Probes {
     void send(long nowNanos, Function<String, Encoder> verdicts) {
         ticks++;
         long gapNanos = gapNanos();
-        long usualNanos = Yardstick.median(probes.values(), Probe::longestWaitNanos);
+        long usualNanos = DegradationRule.median(probes.values(), Probe::longestWaitNanos);
         probes.forEach((process, probe) -> {
             probe.looks[Math.floorMod(ticks, probe.looks.length)] = waitNanos(process, nowNanos);
             // An answer stands until the next, so one that would count against the process is checked at once.
@@ -106,10 +106,10 @@ final class Probes {
     long waitNanos(String process, long nowNanos) {
         Probe probe = probes.get(process);
         if (probe == null || !probe.link.isOpen()) {
-            return Yardstick.FOR_EVER;
+            return DegradationRule.FOR_EVER;
         }
         return isSilent(process, CUT_NANOS, nowNanos)
-                ? Yardstick.FOR_EVER
+                ? DegradationRule.FOR_EVER
                 : Math.max(probe.asking ? nowNanos - probe.askedAt : 0, probe.roundTripNanos);
     }
 

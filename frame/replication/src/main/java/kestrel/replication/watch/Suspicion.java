@@ -1,6 +1,6 @@
 package kestrel.replication.watch;
 
-import kestrel.pipeline.health.Sickness;
+import kestrel.pipeline.health.Degradation;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a run of looks at one process into a verdict that neither a hiccup nor flapping keeps changing. */
@@ -14,10 +14,10 @@ final class Suspicion {
     private long holdNanos;
     private long namedAt;
     private long wellAt = -LONGEST_HOLD_NANOS;
-    private @Nullable Sickness verdict;
+    private @Nullable Degradation verdict;
 
     /** Takes one look, which stands for {@link Probes#TICK_NANOS}, so that a pause of the judge is no evidence. */
-    void observe(@Nullable Sickness seen, long nowNanos) {
+    void observe(@Nullable Degradation seen, long nowNanos) {
         // Good looks count half, so a process that is bad for over a third of the time is found in the end.
         badNanos =
                 Math.clamp(badNanos + (seen == null ? -Probes.TICK_NANOS / 2 : Probes.TICK_NANOS), 0, SICK_AFTER_NANOS);
@@ -38,19 +38,19 @@ final class Suspicion {
     }
 
     /** A look at a fault so grave that a few are enough. */
-    void observeGrave(Sickness seen, long nowNanos) {
+    void observeGrave(Degradation seen, long nowNanos) {
         badNanos += (GRAVE_TIMES - 1) * Probes.TICK_NANOS;
         observe(seen, nowNanos);
     }
 
     /** For a fault that needs no more looks. */
-    void convict(Sickness seen, long nowNanos) {
+    void convict(Degradation seen, long nowNanos) {
         badNanos = SICK_AFTER_NANOS;
         observe(seen, nowNanos);
     }
 
     @Nullable
-    Sickness verdict() {
+    Degradation verdict() {
         return verdict;
     }
 

@@ -20,7 +20,7 @@ import kestrel.protocol.Venue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the twins of a process that stays away or sick, so that one machine cannot pin the logs until disks fill, and ends
+ * Moves the twins of a process that stays away or degraded, so that one machine cannot pin the logs until disks fill, and ends
  * the moves that operators begin.
  */
 public final class TwinReplacement {
@@ -28,9 +28,9 @@ public final class TwinReplacement {
     private TwinReplacement() {}
 
     /** The venue with such twins moved far from their survivors, to the least loaded processes, or null if none needs to move. */
-    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, Census census, long nowNanos) {
+    public static @Nullable Venue plan(ClusterSpec spec, Venue venue, ClusterHealth census, long nowNanos) {
         long patience = spec.tuning().nanos(Setting.REPLACE_TWIN_MS);
-        // Each new placement goes to every process. That is a load, which makes others look sick, so moves are
+        // Each new placement goes to every process. That is a load, which makes others look degraded, so moves are
         // gathered.
         boolean mayMove = census.unmovedNanos(nowNanos) > patience / 4;
         List<List<String>> twins = new ArrayList<>(venue.placement().twins());
@@ -57,13 +57,14 @@ public final class TwinReplacement {
                         && canSpareAbsent(census, venue.placement(), service)) {
                     twins.set(
                             service, moved(spec, census, venue.placement().withTwins(twins), service, copy, _ -> true));
-                } else if (census.sickNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
+                } else if (census.degradedNanos(holders.get(copy), nowNanos) > patience + Suspicion.FIRST_HOLD_NANOS
                         && isSound(census, service, holders.get(1 - copy))
                         && spec.hasAll(holders)) {
                     // A twin that still works is not given up for one that would fail together with the other.
                     ProcessSpec other = spec.process(holders.get(1 - copy));
                     int closeness = other.closeness(spec.process(holders.get(copy)));
-                    Predicate<ProcessSpec> isGain = to -> !census.isSick(to.name()) && other.closeness(to) <= closeness;
+                    Predicate<ProcessSpec> isGain =
+                            to -> !census.isDegraded(to.name()) && other.closeness(to) <= closeness;
                     twins.set(service, moved(spec, census, venue.placement().withTwins(twins), service, copy, isGain));
                 }
             }
@@ -95,7 +96,8 @@ public final class TwinReplacement {
     }
 
     /** Of three copies, the leaver goes once the others are whole, or else one that stays away. */
-    private static List<String> afterMove(Census census, int service, Placement placement, Predicate<String> isLost) {
+    private static List<String> afterMove(
+            ClusterHealth census, int service, Placement placement, Predicate<String> isLost) {
         List<String> holders = placement.twins().get(service);
         List<String> rest = new ArrayList<>(holders);
         if (holders.stream().skip(1).allMatch(holder -> census.isWhole(service, holder))) {
@@ -106,15 +108,15 @@ public final class TwinReplacement {
         return List.copyOf(rest);
     }
 
-    private static boolean isSound(Census census, int service, String process) {
-        return census.isWhole(service, process) && !census.isSick(process);
+    private static boolean isSound(ClusterHealth census, int service, String process) {
+        return census.isWhole(service, process) && !census.isDegraded(process);
     }
 
     /**
      * An absent twin's pins stop the venue in the end, and an archive can take hours to read or be damaged for good. So once
      * a disk is short, a whole log is enough. The twin is still asked for its archive if it returns.
      */
-    private static boolean canSpareAbsent(Census census, Placement placement, int service) {
+    private static boolean canSpareAbsent(ClusterHealth census, Placement placement, int service) {
         boolean pressed = service == placement.settlementIndex() && census.isShortOfDisk();
         return placement.twins().get(service).stream()
                 .anyMatch(holder -> census.isWhole(service, holder) || (pressed && census.lacksOnlyArchive(holder)));
@@ -122,7 +124,7 @@ public final class TwinReplacement {
 
     private static List<String> moved(
             ClusterSpec spec,
-            Census census,
+            ClusterHealth census,
             Placement placement,
             int service,
             int copy,
@@ -143,7 +145,7 @@ public final class TwinReplacement {
                         .isEmpty())
                 .filter(wanted.and(process -> !census.isDiskFull(process.name())))
                 .min(Comparator.comparingInt(closeness)
-                        .thenComparing(process -> census.isSick(process.name()))
+                        .thenComparing(process -> census.isDegraded(process.name()))
                         .thenComparing(process -> relays.contains(process.name()))
                         .thenComparing(process -> placement.isReserved(process.name()))
                         .thenComparingInt(process -> placement.load(process.name())))

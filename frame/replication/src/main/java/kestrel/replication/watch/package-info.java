@@ -1,4 +1,4 @@
-/** How a funds member watches the processes, and what it does about a sick, full or lost one. */
+/** How a funds member watches the processes, and what it does about a degraded, full or lost one. */
 @NullMarked
 package kestrel.replication.watch;
 

@@ -119,7 +119,7 @@ class ConsensusTest {
 
     @Test
     void ofTwoWithEqualLogsTheOneWithAHandicapYields() {
-        trio.member(follower).group.handicap = new Handicap(false, true, 0);
+        trio.member(follower).group.handicap = new LeaderPenalty(false, true, 0);
         trio.commit();
         trio.runSeconds(1);
         trio.host(leader).kill();

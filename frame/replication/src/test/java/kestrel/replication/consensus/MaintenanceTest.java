@@ -56,13 +56,14 @@ class MaintenanceTest {
     /** The member that it reaches cannot tell this from a first return. */
     @ParameterizedTest
     @CsvSource({"a,b", "b,a"})
-    void itWaitsForBothOthersSinceItMayHaveGoneOnWithEither(String partner, String third) {
+    void itWaitsForBothOthersSinceItMayHaveGoneOnWithEither(String offloadThread, String third) {
         begin();
         SimDisk.Image old = trio.host(AWAY).disk().image();
-        List.of(AWAY, partner).forEach(name -> trio.world.network().cutBothWays(trio.host(third), trio.host(name)));
+        List.of(AWAY, offloadThread)
+                .forEach(name -> trio.world.network().cutBothWays(trio.host(third), trio.host(name)));
         trio.runSeconds(2);
         Cursor committed = trio.commit();
-        trio.host(partner).cutPower();
+        trio.host(offloadThread).cutPower();
         trio.host(AWAY).cutPower();
         trio.host(AWAY).disk().restore(old);
         trio.world.network().healAll();
@@ -70,7 +71,7 @@ class MaintenanceTest {
         trio.runSeconds(10);
         assertThat(trio.leader()).isEmpty();
 
-        trio.start(partner);
+        trio.start(offloadThread);
         trio.assertGoesOnFrom(committed);
     }
 

@@ -137,7 +137,7 @@ class RecoveryTest {
         long term = TERM;
         for (Membership.Phase phase : Membership.Phase.values()) {
             new Tail(new Membership(phase, 2).epoch(TERM - 1), 1)
-                    .write(Handicap.NONE.write(
+                    .write(LeaderPenalty.NONE.write(
                             candidate.begin(MessageType.ASK_VOTE).flag(false).varint(++term)));
             candidate.send();
             trio.runSeconds(1);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.pipeline.health.Hole;
+import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
-import kestrel.pipeline.health.Wholeness;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -16,16 +16,18 @@ class OwnProcessesTest {
 
     @Test
     void aStandbysLedgerMayLackOnlyWhatTheLiveSiteHadLost() {
-        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, GAPS)).isFalse();
-        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(300, 400)))).isFalse();
+        assertThat(isOwn(ReplicaIntegrity.ARCHIVE_LOSS, GAPS)).isFalse();
+        assertThat(isOwn(ReplicaIntegrity.ARCHIVE_LOSS, List.of(new Hole(300, 400))))
+                .isFalse();
 
-        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(500, 600)))).isTrue();
-        assertThat(isOwn(Wholeness.ARCHIVE_LOSS, List.of(new Hole(0, 100), new Hole(300, 401))))
+        assertThat(isOwn(ReplicaIntegrity.ARCHIVE_LOSS, List.of(new Hole(500, 600))))
                 .isTrue();
-        assertThat(isOwn(Wholeness.ARCHIVE_HOLE, GAPS)).isTrue();
+        assertThat(isOwn(ReplicaIntegrity.ARCHIVE_LOSS, List.of(new Hole(0, 100), new Hole(300, 401))))
+                .isTrue();
+        assertThat(isOwn(ReplicaIntegrity.ARCHIVE_HOLE, GAPS)).isTrue();
     }
 
-    private static boolean isOwn(Wholeness wholeness, List<Hole> lost) {
+    private static boolean isOwn(ReplicaIntegrity wholeness, List<Hole> lost) {
         Encoder sent = new Encoder();
         new ServiceStatus(ServiceNames.SETTLEMENT, true, wholeness, lost, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", "", List.of())
                 .write(sent);

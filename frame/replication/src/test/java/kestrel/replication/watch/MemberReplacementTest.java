@@ -45,7 +45,7 @@ class MemberReplacementTest {
             Tuning.DEFAULT);
 
     private record Healer(
-            Mesh mesh, Leaders leaders, Census census, MemberReplacement replacement, BooleanSupplier leads)
+            Mesh mesh, Leaders leaders, ClusterHealth census, MemberReplacement replacement, BooleanSupplier leads)
             implements Agent {
         @Override
         public long step(long nowNanos) {
@@ -63,7 +63,7 @@ class MemberReplacementTest {
         mesh.listen();
         Host host = new Host(mesh, world.host("a").disk());
         Leaders leaders = new Leaders(mesh);
-        Census census = new Census(host, leaders);
+        ClusterHealth census = new ClusterHealth(host, leaders);
         return new Healer(
                 mesh, leaders, census, new MemberReplacement(new Group(host, 0), leaders, census), () -> this.leads);
     });

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.pipeline.Host;
+import kestrel.pipeline.health.Degradation;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.health.MemoryUse;
-import kestrel.pipeline.health.Sickness;
 import kestrel.pipeline.mesh.Leaders;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
@@ -37,7 +37,7 @@ class UnknownTwinTest {
     private static final Placement PLACEMENT = new Placement(Collections.nCopies(3, List.of("removed", "known")));
     private static final List<Integer> ALL = List.of(0, 1, 2);
 
-    private record Counting(Mesh mesh, Census census) implements Agent {
+    private record Counting(Mesh mesh, ClusterHealth census) implements Agent {
         @Override
         public long step(long nowNanos) {
             census.step(nowNanos);
@@ -49,7 +49,8 @@ class UnknownTwinTest {
     private final Counting leader = world.host("a").start(platform -> {
         Mesh mesh = new Mesh(platform, LEADERS, "a");
         mesh.listen();
-        return new Counting(mesh, new Census(new Host(mesh, world.host("a").disk()), new Leaders(mesh)));
+        return new Counting(
+                mesh, new ClusterHealth(new Host(mesh, world.host("a").disk()), new Leaders(mesh)));
     });
 
     @Test
@@ -60,8 +61,8 @@ class UnknownTwinTest {
     }
 
     @Test
-    void itsSickTwinStays() {
-        report("known", ALL, Sickness.FULL_DISK);
+    void itsDegradedTwinStays() {
+        report("known", ALL, Degradation.FULL_DISK);
         run();
 
         assertThat(plan()).isNull();
@@ -91,13 +92,13 @@ class UnknownTwinTest {
                 leader.mesh().platform().nanos());
     }
 
-    private void report(String process, List<Integer> whole, @Nullable Sickness sickness) {
+    private void report(String process, List<Integer> whole, @Nullable Degradation degradation) {
         world.host(process).<Agent>start(platform -> {
             Mesh mesh = new Mesh(platform, spec(process), process);
             Link link = mesh.link("a");
             mesh.onLinkChange(_ -> {
                 Encoder message = link.begin(MessageType.HEALTH);
-                new Health(false, whole, whole, false, sickness).write(message);
+                new Health(false, whole, whole, false, degradation).write(message);
                 new MemoryUse(1L << 30, List.of()).write(message);
                 link.send();
             });

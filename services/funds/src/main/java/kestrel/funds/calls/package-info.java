@@ -1,4 +1,4 @@
-/** A leader's work beside the path of an order: reads, transfers, timers, tapes and operators' actions. */
+/** A leader's work beside the path of an order: reads, transfers, timers, session stores and operators' actions. */
 @NullMarked
 package kestrel.funds.calls;
 

@@ -13,8 +13,8 @@ import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 import kestrel.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class PayoutRecorder {
     private static final long POLL_GAP_NANOS = 1_000_000_000;
     private static final long RETRY_NANOS = 200_000_000;
 
-    private record Running(WitnessErrand errand, @Nullable Consumer<Report> listener) {}
+    private record Running(WitnessRequest errand, @Nullable Consumer<Report> listener) {}
 
     private final FundsState state;
     private final PayoutState payouts;
@@ -150,7 +150,7 @@ public final class PayoutRecorder {
     }
 
     /** Has an operator's errand run next, unless one is under way already. */
-    void send(WitnessErrand errand, Consumer<Report> listener) {
+    void send(WitnessRequest errand, Consumer<Report> listener) {
         if (running == null || running.listener == null) {
             wanted = new Running(errand, listener);
         }
@@ -165,12 +165,12 @@ public final class PayoutRecorder {
             Paid paid = new Paid(
                     venue.listing().history(),
                     payouts.unrecorded().stream().limit(count).toList());
-            return new Running(new WitnessErrand(payouts.cursor(), paid), null);
+            return new Running(new WitnessRequest(payouts.cursor(), paid), null);
         }
         // The first partition has claimed, and this one's orders wait until it has read that far.
         boolean isBehindClaim = payouts.lastClaim().epoch() < venue.witness().epoch();
         return !isAtEnd || isBehindClaim || waiters.now() >= readAt
-                ? new Running(new WitnessErrand(payouts.cursor(), null), null)
+                ? new Running(new WitnessRequest(payouts.cursor(), null), null)
                 : null;
     }
 

@@ -13,8 +13,8 @@ import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.PayoutRecord.Claim;
 import kestrel.protocol.payout.PayoutRecord.Moved;
 import kestrel.protocol.payout.PayoutWitness;
-import kestrel.protocol.payout.WitnessErrand;
-import kestrel.protocol.payout.WitnessErrand.Report;
+import kestrel.protocol.payout.WitnessRequest;
+import kestrel.protocol.payout.WitnessRequest.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,7 @@ public final class WitnessActions {
     }
 
     private void send(Operation action, PayoutCursor from, PayoutRecord.@Nullable Content append) {
-        recorder.send(new WitnessErrand(from, append), report -> outcome = new Outcome(action, report, clock.now()));
+        recorder.send(new WitnessRequest(from, append), report -> outcome = new Outcome(action, report, clock.now()));
     }
 
     /** Takes the report of the action's last errand, if there is one, and declines the action if that failed. */

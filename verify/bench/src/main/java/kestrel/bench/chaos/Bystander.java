@@ -19,7 +19,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 /** Another key, which keeps asking for one thing of each kind, and notes its longest waits. None may be denied. */
 final class Bystander {
     private static final Duration PAUSE = Duration.ofMillis(5);
-    /** As a door sends them, so that they take a place in each of funds' tables. */
+    /** As an API sends them, so that they take a place in each of funds' tables. */
     private static final RequestOptions OPTIONS = RequestOptions.NONE.withOnce().withLabel("bystander");
 
     private final Guest guest;

@@ -12,7 +12,7 @@ import kestrel.bench.Target;
 import kestrel.cluster.ClusterPlan;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Layout;
-import kestrel.cluster.ailment.Ailment;
+import kestrel.cluster.injection.InjectedFault;
 import kestrel.pipeline.spec.Setting;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Words;
@@ -87,7 +87,7 @@ public final class Chaos {
             try {
                 stage.awaitHealthy();
                 if (scale.linkMbit() > 0) {
-                    Ailment narrow = Ailment.link(0, scale.linkMbit() * 125_000);
+                    InjectedFault narrow = InjectedFault.link(0, scale.linkMbit() * 125_000);
                     stage.processes().forEach(process -> narrow.inflict(target.folder(), process));
                 }
                 scenario.play(stage, scale);
@@ -139,10 +139,10 @@ public final class Chaos {
                 all.put(word(fault) + "-" + word(victim), new InTurn(fault, List.of(victim)));
             }
         }
-        for (Illness illness : Illness.values()) {
-            all.put(word(illness), new SickMachine(illness, illness.patients()));
-            for (Patient patient : illness.patients()) {
-                all.put(word(illness) + "-" + word(patient), new SickMachine(illness, List.of(patient)));
+        for (DegradationKind illness : DegradationKind.values()) {
+            all.put(word(illness), new DegradedMachine(illness, illness.patients()));
+            for (FaultTarget patient : illness.patients()) {
+                all.put(word(illness) + "-" + word(patient), new DegradedMachine(illness, List.of(patient)));
             }
         }
         for (Complication complication : Complication.values()) {

@@ -17,18 +17,18 @@ import kestrel.protocol.TimeInForce;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Accounts;
 
-/** Faults that one sick machine does not cover. Each reports the elections that it caused. */
+/** Faults that one degraded machine does not cover. Each reports the elections that it caused. */
 enum Complication implements Scenario {
     /** The first leader's link is slow for half of each second. */
     FLAPPING_LINK {
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
-            String patient = Patient.FUNDS_LEADER.choose(stage);
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+            String patient = FaultTarget.FUNDS_LEADER.choose(stage);
             for (long left = FLAPS_PER_SECOND_OF_OUTAGE
                             * Math.max(1, scale.outage().toSeconds());
                     left > 0;
                     left--) {
-                ward.inflict(Illness.SLOW_LINK, patient);
+                ward.inflict(DegradationKind.SLOW_LINK, patient);
                 stage.run.pass(HALF_FLAP);
                 ward.relent();
                 stage.run.pass(HALF_FLAP);
@@ -39,10 +39,10 @@ enum Complication implements Scenario {
     /** The leader's link is slow, and a follower is cut from the gateways. */
     TWO_SICK {
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
             List<String> two = Victim.TWO_FUNDS.choose(stage).processes();
-            ward.inflict(Illness.CUT_FROM_GATEWAYS, two.getLast());
-            ward.inflict(Illness.SLOW_LINK, two.getFirst());
+            ward.inflict(DegradationKind.CUT_FROM_GATEWAYS, two.getLast());
+            ward.inflict(DegradationKind.SLOW_LINK, two.getFirst());
             ward.awaitOtherLeader(two);
             ward.awaitService();
         }
@@ -50,17 +50,17 @@ enum Complication implements Scenario {
     /** Every member's link is slow. */
     ALL_SLOW {
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
-            stage.processes(Role.FUNDS).forEach(member -> ward.inflict(Illness.SLOW_LINK, member));
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
+            stage.processes(Role.FUNDS).forEach(member -> ward.inflict(DegradationKind.SLOW_LINK, member));
             ward.awaitService();
         }
     },
     /** The disks of both twins of a shard are full, so orders must be refused. */
     FULL_TWINS {
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
             long refusals = stage.run.load().refusals();
-            Victim.TWINS.choose(stage).processes().forEach(twin -> ward.inflict(Illness.FULL_DISK, twin));
+            Victim.TWINS.choose(stage).processes().forEach(twin -> ward.inflict(DegradationKind.FULL_DISK, twin));
             stage.expect("refusals for lack of disk", () -> stage.run.load().refusals() > refusals);
         }
     },
@@ -72,7 +72,7 @@ enum Complication implements Scenario {
         }
 
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
             for (int down = 0; down < 2; down++) {
                 List<String> two = stage.target.folder().spec().members(down).subList(0, 2);
                 stage.kill(two);
@@ -106,7 +106,7 @@ enum Complication implements Scenario {
     /** The leader is killed just as a follower starts again, so that the partition waits for both. */
     LEADER_DIES_IN_RECOVERY {
         @Override
-        void strike(Stage stage, Ward ward, Scale scale) {
+        void strike(Stage stage, DegradationInjector ward, Scale scale) {
             List<String> two = Victim.TWO_FUNDS.choose(stage).processes();
             stage.kill(two.subList(1, 2));
             stage.start(two.subList(1, 2));
@@ -119,7 +119,7 @@ enum Complication implements Scenario {
     private static final Duration HALF_FLAP = Duration.ofMillis(500);
     private static final int FLAPS_PER_SECOND_OF_OUTAGE = 5;
 
-    abstract void strike(Stage stage, Ward ward, Scale scale);
+    abstract void strike(Stage stage, DegradationInjector ward, Scale scale);
 
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
@@ -128,7 +128,7 @@ enum Complication implements Scenario {
 
     @Override
     public void play(Stage stage, Scale scale) {
-        Ward ward = new Ward(stage);
+        DegradationInjector ward = new DegradationInjector(stage);
         long termsBefore = stage.termsLed();
         stage.run.pass(scale.outage());
         strike(stage, ward, scale);

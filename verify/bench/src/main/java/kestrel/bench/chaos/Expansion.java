@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import kestrel.bench.Settings;
-import kestrel.bench.load.Hardship;
 import kestrel.bench.load.Load;
+import kestrel.bench.load.WaitStatistics;
 import kestrel.client.ClientException;
 import kestrel.cluster.CommandException;
 import kestrel.operations.HotShards;
@@ -53,14 +53,14 @@ enum Expansion implements Scenario {
     private static void addUndisturbed(Stage stage, Scale scale) {
         Listing grown = stage.target.listing().withSplit(0);
         int added = grown.partitions() - 1;
-        Supplier<Hardship> moving = stage.run.load().follow(account -> grown.partitionOf(account) == added);
-        Supplier<Hardship> staying = stage.run.load().follow(account -> grown.partitionOf(account) != added);
+        Supplier<WaitStatistics> moving = stage.run.load().follow(account -> grown.partitionOf(account) == added);
+        Supplier<WaitStatistics> staying = stage.run.load().follow(account -> grown.partitionOf(account) != added);
         long startNanos = System.nanoTime();
         stage.injected("added funds partition " + add(stage, 0));
         stage.run.figure("command_ms", millis(System.nanoTime() - startNanos));
         stage.run.pass(scale.outage());
-        Hardship moved = moving.get();
-        Hardship stayed = staying.get();
+        WaitStatistics moved = moving.get();
+        WaitStatistics stayed = staying.get();
         stage.run.figure("moved_pause_ms", millis(moved.refusedForNanos()));
         stage.run.figure("moved_longest_wait_ms", millis(moved.longestWaitNanos()));
         stage.run.figure("others_longest_wait_ms", millis(stayed.longestWaitNanos()));

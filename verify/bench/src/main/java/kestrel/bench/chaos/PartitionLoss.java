@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.bench.Settings;
-import kestrel.bench.load.Hardship;
+import kestrel.bench.load.WaitStatistics;
 import kestrel.pipeline.spec.Setting;
 import kestrel.protocol.Listing;
 
@@ -31,7 +31,7 @@ final class PartitionLoss implements Scenario {
         stage.run.pass(scale.outage());
         Listing listing = stage.target.listing();
         int lost = listing.partitions() - 1;
-        Supplier<Hardship> others = load.follow(account -> listing.partitionOf(account) != lost);
+        Supplier<WaitStatistics> others = load.follow(account -> listing.partitionOf(account) != lost);
         var silence = Fault.PAUSE.on(
                 stage, new Victim.Choice(stage.target.folder().spec().members(lost), ""));
 
@@ -41,7 +41,7 @@ final class PartitionLoss implements Scenario {
         long results = load.results();
         stage.expect("results for the other partitions' accounts", () -> load.results() > results);
         stage.run.pass(scale.outage());
-        Hardship met = others.get();
+        WaitStatistics met = others.get();
         stage.run.figure("others_longest_wait_ms", TimeUnit.NANOSECONDS.toMillis(met.longestWaitNanos()));
         stage.run.figure("others_refused", met.refusals());
 

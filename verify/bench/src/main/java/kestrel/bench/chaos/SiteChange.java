@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import kestrel.bench.Latency;
 import kestrel.bench.Settings;
-import kestrel.bench.door.Door;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.load.Load;
 import kestrel.client.BlockingClient;
 import kestrel.client.ClientOptions;
@@ -105,7 +105,7 @@ enum SiteChange implements Scenario {
 
     @Override
     public Map<Setting, Long> arrange(Settings settings, Scale scale) {
-        if (this == LOSE_SITE && settings.door != Door.BINARY) {
+        if (this == LOSE_SITE && settings.api != ApiKind.BINARY) {
             throw new CommandException("lose-site uses only the binary door");
         }
         return Scenario.snapshotsWithinSeconds(settings);

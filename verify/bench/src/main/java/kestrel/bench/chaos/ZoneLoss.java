@@ -44,7 +44,7 @@ final class ZoneLoss implements Scenario {
         silence.strike();
         stage.run.pass(FAILOVER);
         stage.run.load().beginPhase("two_zones");
-        new Ward(stage).awaitService();
+        new DegradationInjector(stage).awaitService();
         stage.expect("the backlog to be answered", () -> stage.run.load().isWithin(FAILOVER.dividedBy(10)));
         stage.run.pass(scale.outage());
 

@@ -26,7 +26,7 @@ import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.checker.ParallelChecker;
-import kestrel.checker.TapeMerger;
+import kestrel.checker.RecordingMerger;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
@@ -91,14 +91,14 @@ public final class Fleet implements Generators {
         long epochNanos = System.nanoTime();
         askEach(Command.RECORD, (_, out) -> origin.write(out).i64(epochNanos));
         AtomicLong roomBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 5 * 2);
-        List<Supplier<byte[]>> tapes = new ArrayList<>();
+        List<Supplier<byte[]>> recordings = new ArrayList<>();
         for (Member member : members) {
             for (int i = 0; i < threadsEach; i++) {
-                tapes.add(member.fetchTape(roomBytes));
+                recordings.add(member.fetchRecording(roomBytes));
             }
         }
-        TapeMerger merger = checker.newMerger();
-        merged = CompletableFuture.runAsync(() -> merger.merge(tapes), threads);
+        RecordingMerger merger = checker.newMerger();
+        merged = CompletableFuture.runAsync(() -> merger.merge(recordings), threads);
     }
 
     @Override

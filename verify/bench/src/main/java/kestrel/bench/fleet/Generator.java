@@ -13,12 +13,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
-import kestrel.bench.door.Door;
-import kestrel.bench.door.Entrance;
+import kestrel.bench.api.ApiEndpoints;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
-import kestrel.checker.Tape;
+import kestrel.checker.Recording;
 import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
@@ -37,16 +37,16 @@ public final class Generator {
 
     private final Listing listing;
     private final IntFunction<ClientOptions> options;
-    private final Entrance entrance;
+    private final ApiEndpoints entrance;
     private final Origin origin;
-    private final List<Tape> tapes = new CopyOnWriteArrayList<>();
+    private final List<Recording> recordings = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
     private int firstThread;
 
     /** The director's clock less this machine's. */
     private volatile long offsetNanos;
 
-    private Generator(Listing listing, IntFunction<ClientOptions> options, Entrance entrance) {
+    private Generator(Listing listing, IntFunction<ClientOptions> options, ApiEndpoints entrance) {
         this.entrance = entrance;
         this.listing = listing;
         this.options = options;
@@ -55,7 +55,7 @@ public final class Generator {
 
     /** Waits for the director to listen, and serves one run. */
     public static void serve(Target target, Address director) {
-        Generator generator = new Generator(target.listing(), target.clientOptions(), target.entrance(Door.BINARY));
+        Generator generator = new Generator(target.listing(), target.clientOptions(), target.entrance(ApiKind.BINARY));
         String secret = target.folder().spec().secret().get().newest();
         String name = UUID.randomUUID().toString();
         try (Line control = dial(director, secret, name);
@@ -98,7 +98,7 @@ public final class Generator {
                     answer.i64(System.nanoTime());
                     shortenPatience(record);
                 } else {
-                    tapes.get(question.count()).take((chunk, length) -> answer.raw(chunk, 0, length));
+                    recordings.get(question.count()).take((chunk, length) -> answer.raw(chunk, 0, length));
                 }
             });
         } catch (IOException _) {
@@ -129,7 +129,7 @@ public final class Generator {
             case RECORD -> {
                 origin.include(question);
                 long epochNanos = question.i64();
-                load().recordInto(() -> newTape(epochNanos).history());
+                load().recordInto(() -> newRecording(epochNanos).history());
             }
             case PLACE_DEEP_ORDERS -> load().placeDeepOrders();
             case START -> load().start(question.i64() - offsetNanos, question.i64() - offsetNanos, question.flag());
@@ -147,19 +147,19 @@ public final class Generator {
                         + " refusals");
                 own.write(answer);
             }
-            case END_RECORD -> tapes.forEach(Tape::end);
+            case END_RECORD -> recordings.forEach(Recording::end);
             case DISCONNECT -> load().disconnect();
             case CLOCK, TAKE_CHUNK, LEAVE -> {}
         }
     }
 
-    private Tape newTape(long epochNanos) {
-        Tape tape = new Tape(
-                firstThread + tapes.size(),
+    private Recording newRecording(long epochNanos) {
+        Recording recording = new Recording(
+                firstThread + recordings.size(),
                 () -> (System.nanoTime() + offsetNanos - epochNanos) / 1000,
                 Runtime.getRuntime().maxMemory() / 4);
-        tapes.add(tape);
-        return tape;
+        recordings.add(recording);
+        return recording;
     }
 
     private Load load() {

@@ -12,13 +12,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import kestrel.checker.Tape;
+import kestrel.checker.Recording;
 import kestrel.cluster.CommandException;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** The director's end of one generator. A thread of its own keeps the generator's clock set and fetches its tapes. */
+/** The director's end of one generator. A thread of its own keeps the generator's clock set and fetches its recordings. */
 final class Member implements AutoCloseable {
     /** The clock is set by the quickest of this many round trips, which bounds its error best. */
     private static final int SAMPLES = 64;
@@ -50,8 +50,8 @@ final class Member implements AutoCloseable {
         return control.ask(command, question);
     }
 
-    /** Starts to fetch the next tape. The supplier waits for a chunk, and throws if the generator is lost. */
-    Supplier<byte[]> fetchTape(AtomicLong roomBytes) {
+    /** Starts to fetch the next recording. The supplier waits for a chunk, and throws if the generator is lost. */
+    Supplier<byte[]> fetchRecording(AtomicLong roomBytes) {
         Spool spool = new Spool(roomBytes);
         spools.add(spool);
         return spool;
@@ -88,8 +88,8 @@ final class Member implements AutoCloseable {
             while (true) {
                 setClock();
                 boolean more = false;
-                for (int tape = 0; tape < spools.size(); tape++) {
-                    more |= spools.get(tape).fetch(tape);
+                for (int recording = 0; recording < spools.size(); recording++) {
+                    more |= spools.get(recording).fetch(recording);
                 }
                 if (!more) {
                     LockSupport.parkNanos(POLL_NANOS);
@@ -101,7 +101,7 @@ final class Member implements AutoCloseable {
         }
     }
 
-    /** The chunks of one tape that the checker has yet to take. Once the shared room is full, they wait on the generator. */
+    /** The chunks of one recording that the checker has yet to take. Once the shared room is full, they wait on the generator. */
     private final class Spool implements Supplier<byte[]> {
         private final Queue<byte[]> chunks = new ConcurrentLinkedQueue<>();
         private final AtomicLong roomBytes;
@@ -112,17 +112,17 @@ final class Member implements AutoCloseable {
         }
 
         /** Returns whether more is likely to be waiting. */
-        boolean fetch(int tape) {
-            // The checker may be waiting for this tape in order to make room.
+        boolean fetch(int recording) {
+            // The checker may be waiting for this recording in order to make room.
             if (ended || (roomBytes.get() < 0 && !chunks.isEmpty())) {
                 return false;
             }
-            Decoder answer = record.ask(Command.TAKE_CHUNK, out -> out.varint(tape));
+            Decoder answer = record.ask(Command.TAKE_CHUNK, out -> out.varint(recording));
             byte[] chunk = Arrays.copyOfRange(answer.array(), answer.offset(), answer.offset() + answer.remaining());
-            ended = Tape.isLast(chunk);
+            ended = Recording.isLast(chunk);
             roomBytes.addAndGet(-chunk.length);
             chunks.add(chunk);
-            return chunk.length > Tape.CHUNK_BYTES / 2;
+            return chunk.length > Recording.CHUNK_BYTES / 2;
         }
 
         @Override

@@ -7,11 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import kestrel.bench.door.BinaryClient;
-import kestrel.bench.door.Door;
-import kestrel.bench.door.DoorClient;
-import kestrel.bench.door.Entrance;
-import kestrel.bench.door.Seat;
+import kestrel.bench.api.ApiClient;
+import kestrel.bench.api.ApiEndpoints;
+import kestrel.bench.api.ApiKind;
+import kestrel.bench.api.BinaryClient;
+import kestrel.bench.api.ClientContext;
 import kestrel.bench.workload.AccountRange;
 import kestrel.bench.workload.Shares;
 import kestrel.client.Client;
@@ -40,37 +40,38 @@ final class Connections implements Agent {
             boolean openEnded) {}
 
     private final Plan plan;
-    /** Each door's accounts. */
+    /** Each API's accounts. */
     private final List<AccountRange> ranges;
 
-    private final int perDoor;
+    private final int perApi;
     private final ClientGroup group;
-    private final List<Supplier<DoorClient>> unconnected = new ArrayList<>();
-    private final List<DoorClient> traders = new ArrayList<>();
-    private final List<DoorClient> all = new ArrayList<>();
+    private final List<Supplier<ApiClient>> unconnected = new ArrayList<>();
+    private final List<ApiClient> traders = new ArrayList<>();
+    private final List<ApiClient> all = new ArrayList<>();
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final Client[] readers = new Client[2];
 
-    Connections(EventLoop loop, Plan plan, Entrance entrance, ReportListener listener) {
+    Connections(EventLoop loop, Plan plan, ApiEndpoints entrance, ReportListener listener) {
         this.plan = plan;
         group = new ClientGroup(loop);
-        List<Door> doors = entrance.doors();
+        List<ApiKind> apis = entrance.apis();
         ranges = plan.shares.divide(
-                plan.range, doors.stream().map(Door::defaultRate).toList(), plan.count / doors.size());
-        perDoor = plan.count / doors.size();
-        // Otherwise each door's connections would start on the same gateway in every thread.
-        int shift = doors.size() == 1 ? 0 : plan.first / plan.count;
+                plan.range, apis.stream().map(ApiKind::defaultRate).toList(), plan.count / apis.size());
+        perApi = plan.count / apis.size();
+        // Otherwise each API's connections would start on the same gateway in every thread.
+        int shift = apis.size() == 1 ? 0 : plan.first / plan.count;
         for (int i = 0; i < plan.count; i++) {
-            AccountRange part = ranges.get(i / perDoor).part(i % perDoor, perDoor);
+            AccountRange part = ranges.get(i / perApi).part(i % perApi, perApi);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
             int place = (i + shift) % plan.count;
             ClientOptions options =
                     plan.options.apply(plan.first + place * part.modulus()).window(ClientOptions.MAX_WINDOW);
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
-            Seat seat = new Seat(loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
-            Door door = doors.get(i / perDoor);
-            unconnected.add(() -> door.connect(entrance, seat));
+            ClientContext seat = new ClientContext(
+                    loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
+            ApiKind api = apis.get(i / perApi);
+            unconnected.add(() -> api.connect(entrance, seat));
         }
         for (int i = 0; i < readers.length; i++) {
             int gateway = plan.first + i * plan.range.modulus() + 1;
@@ -79,7 +80,7 @@ final class Connections implements Agent {
         }
     }
 
-    DoorClient of(long account) {
+    ApiClient of(long account) {
         return traders.get(indexOf(account));
     }
 
@@ -92,28 +93,28 @@ final class Connections implements Agent {
     CompletableFuture<Void> whenReady() {
         unconnected.forEach(trader -> traders.add(trader.get()));
         all.addAll(0, traders);
-        return each(all, DoorClient::whenReady);
+        return each(all, ApiClient::whenReady);
     }
 
     /** Completes once every event of the requests answered so far has been heard. */
     CompletableFuture<Void> sync() {
-        return each(traders, DoorClient::sync);
+        return each(traders, ApiClient::sync);
     }
 
     long reconnects() {
-        return all.stream().mapToLong(DoorClient::reconnects).sum();
+        return all.stream().mapToLong(ApiClient::reconnects).sum();
     }
 
     String describe() {
         return all.stream()
-                .filter(DoorClient::isWaiting)
+                .filter(ApiClient::isWaiting)
                 .findFirst()
                 .orElse(all.getFirst())
                 .describe();
     }
 
     void endSessions() {
-        all.forEach(DoorClient::endSession);
+        all.forEach(ApiClient::endSession);
     }
 
     @Override
@@ -125,15 +126,15 @@ final class Connections implements Agent {
     }
 
     private int indexOf(long account) {
-        int door = 0;
-        while (door < ranges.size() - 1 && account > ranges.get(door).last()) {
-            door++;
+        int api = 0;
+        while (api < ranges.size() - 1 && account > ranges.get(api).last()) {
+            api++;
         }
-        return door * perDoor + ranges.get(door).partOf(Math.min(account, plan.range.last()), perDoor);
+        return api * perApi + ranges.get(api).partOf(Math.min(account, plan.range.last()), perApi);
     }
 
     private static CompletableFuture<Void> each(
-            List<DoorClient> clients, Function<DoorClient, CompletableFuture<?>> call) {
+            List<ApiClient> clients, Function<ApiClient, CompletableFuture<?>> call) {
         return CompletableFuture.allOf(clients.stream().map(call).toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -24,7 +24,7 @@ import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.Operation;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
-import kestrel.witness.Witness;
+import kestrel.witness.ClientRecorder;
 
 /** A client with a key and a thread of its own, which sends what a scenario tells it to beside the generated traffic. */
 public final class Guest implements AutoCloseable {
@@ -62,7 +62,7 @@ public final class Guest implements AutoCloseable {
         }
     }
 
-    private final Witness witness;
+    private final ClientRecorder witness;
     private final Origin origin;
     private final LoopThread thread;
     private final Client client;
@@ -74,7 +74,7 @@ public final class Guest implements AutoCloseable {
     private volatile long reports;
     private volatile long fills;
 
-    public Guest(ClientOptions options, Witness witness, Origin origin) {
+    public Guest(ClientOptions options, ClientRecorder witness, Origin origin) {
         this.witness = witness;
         this.origin = origin;
         CompletableFuture<Client> made = new CompletableFuture<>();

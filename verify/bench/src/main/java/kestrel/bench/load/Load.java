@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import kestrel.bench.Summary;
-import kestrel.bench.door.Entrance;
+import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.workload.Traffic;
 import kestrel.bench.workload.Workload;
 import kestrel.checker.History;
@@ -30,7 +30,7 @@ import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
 import kestrel.runtime.LoopThread;
-import kestrel.witness.Witness;
+import kestrel.witness.ClientRecorder;
 
 /** The sending threads, as seen from the thread that directs a run. Every method throws if a sender has failed. */
 public final class Load implements Generators {
@@ -55,7 +55,7 @@ public final class Load implements Generators {
             int firstThread,
             int threads,
             IntFunction<ClientOptions> options,
-            Entrance entrance,
+            ApiEndpoints entrance,
             Origin origin) {
         // Quotes' ids must lie above those of any earlier run.
         long firstId =
@@ -98,7 +98,7 @@ public final class Load implements Generators {
 
     /** Takes a history for each thread, in their order. */
     public void recordInto(Supplier<History> histories) {
-        forEach(sender -> sender.recordInto(new Witness(histories.get())));
+        forEach(sender -> sender.recordInto(new ClientRecorder(histories.get())));
     }
 
     /** These threads record straight into the checker, so nothing is on its way. */
@@ -156,23 +156,23 @@ public final class Load implements Generators {
     }
 
     /** Has the senders note what these accounts' requests go through from now on. The supplier fetches that. */
-    public Supplier<Hardship> follow(LongPredicate accounts) {
+    public Supplier<WaitStatistics> follow(LongPredicate accounts) {
         return follow(accounts, _ -> true);
     }
 
-    public Supplier<Hardship> followPairs(IntPredicate pairs) {
+    public Supplier<WaitStatistics> followPairs(IntPredicate pairs) {
         return follow(_ -> true, pairs);
     }
 
-    private Supplier<Hardship> follow(LongPredicate accounts, IntPredicate pairs) {
-        List<Hardship> parts = new ArrayList<>();
+    private Supplier<WaitStatistics> follow(LongPredicate accounts, IntPredicate pairs) {
+        List<WaitStatistics> parts = new ArrayList<>();
         forEach(sender -> {
-            parts.add(new Hardship(accounts, pairs));
+            parts.add(new WaitStatistics(accounts, pairs));
             sender.follow(parts.getLast());
         });
         return () -> {
-            Hardship all = new Hardship(accounts, pairs);
-            Iterator<Hardship> each = parts.iterator();
+            WaitStatistics all = new WaitStatistics(accounts, pairs);
+            Iterator<WaitStatistics> each = parts.iterator();
             forEach(_ -> all.add(each.next()));
             return all;
         };
@@ -194,14 +194,14 @@ public final class Load implements Generators {
     }
 
     /** Has the senders keep a sample of their requests' times from now on. The supplier fetches it. */
-    public Supplier<List<Journeys.Journey>> recordJourneys() {
-        List<Journeys> samples =
-                Stream.generate(Journeys::new).limit(lanes.size()).toList();
-        Iterator<Journeys> unused = samples.iterator();
+    public Supplier<List<SampledRequests.Journey>> recordJourneys() {
+        List<SampledRequests> samples =
+                Stream.generate(SampledRequests::new).limit(lanes.size()).toList();
+        Iterator<SampledRequests> unused = samples.iterator();
         forEach(sender -> sender.recordJourneysInto(unused.next()));
         return () -> {
-            List<Journeys.Journey> all = new ArrayList<>();
-            Iterator<Journeys> each = samples.iterator();
+            List<SampledRequests.Journey> all = new ArrayList<>();
+            Iterator<SampledRequests> each = samples.iterator();
             forEach(_ -> all.addAll(each.next().all()));
             return all;
         };

@@ -7,9 +7,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import kestrel.bench.Summary;
-import kestrel.bench.door.BinaryClient;
-import kestrel.bench.door.DoorClient;
-import kestrel.bench.door.Entrance;
+import kestrel.bench.api.ApiClient;
+import kestrel.bench.api.ApiEndpoints;
+import kestrel.bench.api.BinaryClient;
 import kestrel.bench.workload.Message;
 import kestrel.bench.workload.Stock;
 import kestrel.bench.workload.Traffic;
@@ -21,7 +21,7 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Request;
 import kestrel.protocol.client.Notice;
 import kestrel.runtime.EventLoop;
-import kestrel.witness.Witness;
+import kestrel.witness.ClientRecorder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +54,12 @@ final class Sender implements Agent, ReportListener {
     private final long pauseNanos;
     private final Retries retries = new Retries();
     private final Message message = new Message();
-    private final List<Hardship> hardships = new ArrayList<>(0);
+    private final List<WaitStatistics> hardships = new ArrayList<>(0);
     /** By client order id, wrapped: whether a cancel for that order has been sent. */
     private final long[] cancelled = new long[CANCEL_MEMORY / Long.SIZE];
 
-    private @Nullable Witness witness;
-    private @Nullable Journeys journeys;
+    private @Nullable ClientRecorder witness;
+    private @Nullable SampledRequests journeys;
     private @Nullable List<Report> kept;
     private long messageFlight;
     private boolean blocked;
@@ -80,7 +80,7 @@ final class Sender implements Agent, ReportListener {
     Sender(
             EventLoop loop,
             Connections.Plan plan,
-            Entrance entrance,
+            ApiEndpoints entrance,
             Traffic traffic,
             Origin origin,
             int pairs,
@@ -94,14 +94,14 @@ final class Sender implements Agent, ReportListener {
     }
 
     /** Until this is called, events only move the origin. */
-    void recordInto(Witness newWitness) {
+    void recordInto(ClientRecorder newWitness) {
         witness = newWitness;
         newWitness.allowStaleIf(report -> report.own
                 && connections.elsewhere(report.account).markets().listing().partitions() > 1
-                && System.nanoTime() - Flight.intendedNanos(report.tag) >= Witness.LATE_NANOS);
+                && System.nanoTime() - Flight.intendedNanos(report.tag) >= ClientRecorder.LATE_NANOS);
     }
 
-    void follow(Hardship some) {
+    void follow(WaitStatistics some) {
         hardships.add(some);
     }
 
@@ -109,7 +109,7 @@ final class Sender implements Agent, ReportListener {
         kept = list;
     }
 
-    void recordJourneysInto(Journeys sample) {
+    void recordJourneysInto(SampledRequests sample) {
         journeys = sample;
     }
 
@@ -252,7 +252,7 @@ final class Sender implements Agent, ReportListener {
         }
     }
 
-    /** The record comes first, since a door's client may write to its socket as soon as it is offered a request. */
+    /** The record comes first, since an API's client may write to its socket as soon as it is offered a request. */
     private void offerOrBlock(long flight) {
         if (witness != null) {
             witness.sent(message.request);
@@ -272,7 +272,7 @@ final class Sender implements Agent, ReportListener {
         choresInFlight -= Flight.is(flight, Flight.CHORE) ? 1 : 0;
     }
 
-    private void read(DoorClient client, long account, String kind, long intendedNanos) {
+    private void read(ApiClient client, long account, String kind, long intendedNanos) {
         if (witness != null) {
             reads++;
             var _ = witness.read(account, () -> client.balances(account)).whenComplete((_, failure) -> {

@@ -55,7 +55,7 @@ public final class AccountStage implements Sink {
     private final PriorityQueue<Question> toStart = new PriorityQueue<>(Comparator.comparingLong(q -> q.startTick));
     private final PriorityQueue<Question> toJudge = new PriorityQueue<>(Comparator.comparingLong(q -> q.endTick));
     /** Kept from an account's first question until it has neither an open one nor an uncertain effect. */
-    private final Long2ObjectHashMap<Doubts> asked = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<InFlightEffects> asked = new Long2ObjectHashMap<>();
 
     private int effects;
     private long now;
@@ -169,7 +169,7 @@ public final class AccountStage implements Sink {
         }
         ids.possible(effect);
         joinUncertain(effect);
-        Doubts doubts = asked.get(effect.account);
+        InFlightEffects doubts = asked.get(effect.account);
         if (doubts != null) {
             doubts.becomePossible(effect);
         }
@@ -198,7 +198,7 @@ public final class AccountStage implements Sink {
             violations.add(Promise.UNIQUE_IDS, effect + " was accepted while its id named an open order");
         }
         leaveUncertain(effect);
-        Doubts doubts = asked.get(effect.account);
+        InFlightEffects doubts = asked.get(effect.account);
         if (doubts != null) {
             doubts.certain.add(effect);
             dropIfIdle(effect.account, doubts);
@@ -256,9 +256,9 @@ public final class AccountStage implements Sink {
 
     private void start(Question question) {
         Effect member = uncertain.get(question.account);
-        Doubts doubts = asked.get(question.account);
+        InFlightEffects doubts = asked.get(question.account);
         if (doubts == null) {
-            doubts = new Doubts();
+            doubts = new InFlightEffects();
             asked.put(question.account, doubts);
             for (Effect effect = member; effect != null; effect = nextInRing(effect, member)) {
                 doubts.becomePossible(effect);
@@ -279,14 +279,14 @@ public final class AccountStage implements Sink {
         return effect.nextOfAccount.equals(first) ? null : effect.nextOfAccount;
     }
 
-    private void dropIfIdle(long account, Doubts doubts) {
+    private void dropIfIdle(long account, InFlightEffects doubts) {
         if (doubts.openQuestions == 0 && !uncertain.containsKey(account)) {
             asked.remove(account);
         }
     }
 
     private void judge(Question question) {
-        Doubts doubts = Objects.requireNonNull(asked.get(question.account));
+        InFlightEffects doubts = Objects.requireNonNull(asked.get(question.account));
         doubts.curious.remove(question);
         doubts.openQuestions--;
         dropIfIdle(question.account, doubts);

@@ -81,7 +81,7 @@ public final class BalanceRead extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids, Doubts doubts) {
+    void start(Balances balances, OrderIds ids, InFlightEffects doubts) {
         for (int row = 0; row < rows.length; row += ROW_WORDS) {
             Holding holding = holding((int) rows[row]);
             holding.checked = true;
@@ -109,7 +109,7 @@ public final class BalanceRead extends Question {
     }
 
     @Override
-    void judge(Violations violations, Doubts doubts) {
+    void judge(Violations violations, InFlightEffects doubts) {
         for (var entry : holdings.entrySet()) {
             Holding holding = entry.getValue();
             if (holding.certainAtStart != null) {

@@ -37,7 +37,7 @@ final class FundsRejection extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids, Doubts doubts) {
+    void start(Balances balances, OrderIds ids, InFlightEffects doubts) {
         needs.forEach(need -> need.leastAvailable = balances.get(account, need.asset, Balances.AVAILABLE));
     }
 
@@ -56,7 +56,7 @@ final class FundsRejection extends Question {
     }
 
     @Override
-    void judge(Violations violations, Doubts doubts) {
+    void judge(Violations violations, InFlightEffects doubts) {
         if (hadEnough()) {
             violations.add(
                     Promise.JUSTIFIED_REJECTION,

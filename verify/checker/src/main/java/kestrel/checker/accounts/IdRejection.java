@@ -14,7 +14,7 @@ final class IdRejection extends Question {
     }
 
     @Override
-    void start(Balances balances, OrderIds ids, Doubts doubts) {
+    void start(Balances balances, OrderIds ids, InFlightEffects doubts) {
         mayHaveBeenOpen = ids.mayBeOpen(account, id);
     }
 
@@ -29,7 +29,7 @@ final class IdRejection extends Question {
     }
 
     @Override
-    void judge(Violations violations, Doubts doubts) {
+    void judge(Violations violations, InFlightEffects doubts) {
         if (!mayHaveBeenOpen) {
             violations.add(
                     Promise.JUSTIFIED_REJECTION,

@@ -16,7 +16,7 @@ abstract class Question {
     }
 
     /** Notes what was certain at the start. */
-    abstract void start(Balances balances, OrderIds ids, Doubts doubts);
+    abstract void start(Balances balances, OrderIds ids, InFlightEffects doubts);
 
     /** Notes an effect that the answer may or may not reflect. The object is reused afterwards. */
     abstract void uncertain(Effect effect);
@@ -24,5 +24,5 @@ abstract class Question {
     /** Whether a further call of {@link #uncertain} could change the verdict. */
     abstract boolean isCurious();
 
-    abstract void judge(Violations violations, Doubts doubts);
+    abstract void judge(Violations violations, InFlightEffects doubts);
 }

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
@@ -35,7 +35,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
-/** Every operation, through every door, with every kind of key. The cluster has TLS, as one off loopback has. */
+/** Every operation, through every API, with every kind of key. The cluster has TLS, as one off loopback has. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(600)
 class AccessTest {
@@ -116,7 +116,7 @@ class AccessTest {
         ALLOWED
     }
 
-    /** A door. An attempt's key has an empty id if there is none. */
+    /** An API. An attempt's key has an empty id if there is none. */
     interface Way {
         boolean has(Op op);
 

@@ -1,14 +1,14 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.expect;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.expect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import kestrel.protocol.Key;
-import kestrel.system.doors.WebClient.Socket;
+import kestrel.system.apis.WebClient.Socket;
 import org.junit.jupiter.api.Test;
 import quickfix.Message;
 import quickfix.SocketInitiator;

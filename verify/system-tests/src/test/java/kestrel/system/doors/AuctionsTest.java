@@ -1,9 +1,9 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.expect;
-import static kestrel.system.doors.QuickFix.field;
-import static kestrel.system.doors.TestVenue.PATIENCE;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.expect;
+import static kestrel.system.apis.QuickFix.field;
+import static kestrel.system.apis.TestVenue.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -40,7 +40,7 @@ import kestrel.protocol.market.Level;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.protocol.operate.SetProtection;
 import kestrel.protocol.operate.WithReference;
-import kestrel.system.doors.WebClient.Socket;
+import kestrel.system.apis.WebClient.Socket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;

@@ -1,7 +1,7 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static kestrel.system.doors.Jsons.assertHas;
+import static kestrel.system.apis.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** After each test, nothing has changed, the door has noted no bug, and a bystander's connection still works. */
+/** After each test, nothing has changed, the API has noted no bug, and a bystander's connection still works. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(300)
 class BadInputTest {
@@ -90,7 +90,7 @@ class BadInputTest {
 
     @ParameterizedTest(name = "{index}: {1}")
     @MethodSource("bodies")
-    void aBadOrderIsTurnedDownAlikeOnBothDoors(String body, String error) throws InterruptedException {
+    void aBadOrderIsTurnedDownAlikeOnBothApis(String body, String error) throws InterruptedException {
         web.post("/v1/orders", body).is(error.equals("malformed") ? 400 : 422, "{'error':'" + error + "'}");
         WebClient.Socket stream = web.stream("accounts=none");
         stream.send(body.replaceFirst("\\{", "{'op':'new',"));
@@ -220,7 +220,7 @@ class BadInputTest {
             byte[] asks = Jsons.quote("[" + "{'op':'listing'},".repeat(3000) + "{'op':'key'}]")
                     .getBytes(ISO_8859_1);
             byte[] header = {(byte) 0x81, (byte) 0xfe, (byte) (asks.length >> 8), (byte) asks.length, 0, 0, 0, 0};
-            // More than the kernel's buffers hold, so the writes end only once the door has taken most of them.
+            // More than the kernel's buffers hold, so the writes end only once the API has taken most of them.
             for (int i = 0; i < 400; i++) {
                 socket.getOutputStream().write(header);
                 socket.getOutputStream().write(asks);
@@ -246,7 +246,7 @@ class BadInputTest {
 
     /** The orders are for an account without money, so that one which survives its damage still rests nothing. */
     @Test
-    void damagedRequestsAndFramesNeverFailInsideTheDoor() throws IOException {
+    void damagedRequestsAndFramesNeverFailInsideTheApi() throws IOException {
         Random random = new Random(11);
         String order = Jsons.quote(ORDER.replace("'account':2", "'account':777777"));
         String last = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\n" + key;
@@ -298,7 +298,7 @@ class BadInputTest {
         return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     }
 
-    /** Of all the answers until the door closes the connection. */
+    /** Of all the answers until the API closes the connection. */
     private static List<Integer> statuses(Socket socket) throws IOException {
         return STATUS.matcher(readAll(socket))
                 .results()

@@ -1,9 +1,9 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.util.Objects.requireNonNull;
-import static kestrel.system.doors.QuickFix.COPY;
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.field;
+import static kestrel.system.apis.QuickFix.COPY;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.Socket;

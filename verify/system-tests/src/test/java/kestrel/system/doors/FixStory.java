@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,7 +148,7 @@ class FixTradingTest extends FixStory {
     }
 
     @Test
-    void aDropCopyHasEveryDoorsOrdersAcrossGatewaysAndCannotTrade() throws Exception {
+    void aDropCopyHasEveryApisOrdersAcrossGatewaysAndCannotTrade() throws Exception {
         venue.operator().send(new Request().limit(annAccount, 7, pair.id(), Side.BUY, TimeInForce.GTC, 1000, 4000), 0);
         venue.operator().drain();
         bobSells("1", "1", "10");

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,7 +27,7 @@ import kestrel.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Clients of every door come back to a venue that keeps next to nothing of its shard logs. */
+/** Clients of every API come back to a venue that keeps next to nothing of its shard logs. */
 class GapTest extends FixStory {
     GapTest() {
         super(Tuning.DEFAULT
@@ -102,7 +102,7 @@ class GapTest extends FixStory {
     }
 
     @Test
-    void aDropCopyGetsEveryDoorsMissedFillsAndFollowsOrdersThatWerePlacedInTheGap() throws Exception {
+    void aDropCopyGetsEveryApisMissedFillsAndFollowsOrdersThatWerePlacedInTheGap() throws Exception {
         FixPeer copy = peer(annKey, "RISK", "KESTREL-COPY").logOn(0, "");
         ann.send(buy("text", "3", "10")).expect("150=0");
         bobSells("1", "1", "10");

@@ -1,8 +1,8 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import kestrel.protocol.Side;
 
-/** Quotes BTC-USD for one account through one door, recovers as the manual says, and keeps its own books. */
+/** Quotes BTC-USD for one account through one API, recovers as the manual says, and keeps its own books. */
 interface MarketMaker {
     String PAIR = "BTC-USD";
     String QUANTITY = "0.01";

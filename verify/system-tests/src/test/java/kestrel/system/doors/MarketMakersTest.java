@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Makers on each door keep books from their streams alone, and an accountant keeps the ledger from the post-trade feed. */
+/** Makers on each API keep books from their streams alone, and an accountant keeps the ledger from the post-trade feed. */
 @Timeout(900)
 class MarketMakersTest {
     /** The restore ends the taker's session too, which by default its closing would throw. */

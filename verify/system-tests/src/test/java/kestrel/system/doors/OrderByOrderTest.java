@@ -1,6 +1,6 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
-import static kestrel.system.doors.TestVenue.PATIENCE;
+import static kestrel.system.apis.TestVenue.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;

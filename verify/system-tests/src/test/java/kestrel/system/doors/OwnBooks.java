@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +57,7 @@ final class OwnBooks {
      *
      * @param closing the ledger's balances
      * @param times of the account's trades in the ledger, by number
-     * @param precision of the door's times, in microseconds
+     * @param precision of the API's times, in microseconds
      */
     synchronized void assertEqualTo(
             Map<String, BigDecimal> closing, Map<Long, Long> times, long precision, List<Long> undone) {

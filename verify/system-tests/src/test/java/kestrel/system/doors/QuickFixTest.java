@@ -1,10 +1,10 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.util.Objects.requireNonNull;
-import static kestrel.system.doors.QuickFix.COPY;
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.field;
-import static kestrel.system.doors.QuickFix.send;
+import static kestrel.system.apis.QuickFix.COPY;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.field;
+import static kestrel.system.apis.QuickFix.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.audit.Ledger;
-import kestrel.bench.door.FixReports;
+import kestrel.bench.api.FixReports;
 import kestrel.checker.DirectChecker;
 import kestrel.checker.FinalState;
 import kestrel.checker.History;
@@ -37,9 +37,9 @@ import kestrel.cluster.ProcessState;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
+import kestrel.witness.ClientRecorder;
 import kestrel.witness.Closing;
 import kestrel.witness.Terms;
-import kestrel.witness.Witness;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,8 +63,8 @@ class QuickFixTest extends ApplicationAdapter {
     private final Markets markets = venue.operator().markets();
     private final DirectChecker checker = new DirectChecker(Terms.pairs(markets.listing()));
     private final History history = checker.newHistory();
-    private final Witness witness =
-            new Witness(history, markets.listing().pairs().size());
+    private final ClientRecorder witness =
+            new ClientRecorder(history, markets.listing().pairs().size());
     private final FixReports reports = new FixReports(markets, this::hear);
     private final Random random = new Random(7);
     private final List<Long> accounts = new ArrayList<>();

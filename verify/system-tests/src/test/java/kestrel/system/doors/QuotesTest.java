@@ -1,8 +1,8 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.expect;
-import static kestrel.system.doors.QuickFix.field;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.expect;
+import static kestrel.system.apis.QuickFix.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -14,7 +14,7 @@ import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
-import kestrel.system.doors.WebClient.Socket;
+import kestrel.system.apis.WebClient.Socket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

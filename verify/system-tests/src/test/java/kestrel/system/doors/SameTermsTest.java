@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import java.io.IOException;
 import kestrel.protocol.Pair;
@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An order gets the same verdict by every door, and keeps it. */
+/** An order gets the same verdict by every API, and keeps it. */
 class SameTermsTest extends FixStory {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
@@ -26,7 +26,7 @@ class SameTermsTest extends FixStory {
     }
 
     @Test
-    void anUnknownPairStaysRejectedByEveryDoorOnceItIsListed() throws Exception {
+    void anUnknownPairStaysRejectedByEveryApiOnceItIsListed() throws Exception {
         String order = "'account':" + annAccount + ",'pair':'LATE','side':'buy','price':'10','quantity':'1'";
         String offTick = order.replace("'10'", "'10.0000001'");
         String rejected = "{'event':'rejected','reason':'unknown_pair','pair':'LATE'}";

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

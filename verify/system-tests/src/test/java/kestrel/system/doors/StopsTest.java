@@ -1,7 +1,7 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
-import static kestrel.system.doors.QuickFix.TRADING;
-import static kestrel.system.doors.QuickFix.expect;
+import static kestrel.system.apis.QuickFix.TRADING;
+import static kestrel.system.apis.QuickFix.expect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.BlockingQueue;
@@ -10,7 +10,7 @@ import kestrel.audit.Audit;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.protocol.Key;
 import kestrel.protocol.Pair;
-import kestrel.system.doors.WebClient.Socket;
+import kestrel.system.apis.WebClient.Socket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

@@ -1,4 +1,4 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import java.math.BigDecimal;
 import java.util.HashSet;

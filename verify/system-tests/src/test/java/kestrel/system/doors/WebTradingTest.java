@@ -1,8 +1,8 @@
-package kestrel.system.doors;
+package kestrel.system.apis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static kestrel.system.doors.Jsons.assertAll;
-import static kestrel.system.doors.Jsons.assertHas;
+import static kestrel.system.apis.Jsons.assertAll;
+import static kestrel.system.apis.Jsons.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
@@ -24,7 +24,7 @@ import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.market.ItemCodec;
 import kestrel.protocol.operate.SetPairState;
-import kestrel.system.doors.WebClient.Socket;
+import kestrel.system.apis.WebClient.Socket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,7 +89,7 @@ class WebTradingTest {
     }
 
     @Test
-    void aRepeatThroughAnyGatewayOrDoorGetsTheFirstAnswerAndMakesNothing() throws InterruptedException {
+    void aRepeatThroughAnyGatewayOrApiGetsTheFirstAnswerAndMakesNothing() throws InterruptedException {
         post(maker, 1, "sell", "10", "5", pair, "").is(200, "{'event':'accepted','locked':'5'}");
         String buy = order(taker, 1, "buy", "10", "1", pair, "");
         assertThat(web.post("/v1/orders", buy).is(200, "{}").has("repeated")).isFalse();
@@ -260,7 +260,7 @@ class WebTradingTest {
     }
 
     @Test
-    void historyPagesThroughEveryFillOnceWhateverItsDoor() {
+    void historyPagesThroughEveryFillOnceWhateverItsApi() {
         int fills = 20_000;
         post(maker, 1, "sell", "1", "100", pair, "").is(200, "{}");
         int pairId = venue.operator().markets().pair(pair).id();

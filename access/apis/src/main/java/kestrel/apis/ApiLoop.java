@@ -1,0 +1,94 @@
+package kestrel.apis;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.client.Client;
+import kestrel.client.ClientGroup;
+import kestrel.client.ClientOptions;
+import kestrel.client.ReportListener;
+import kestrel.platform.Agent;
+import kestrel.platform.BugNotes;
+import kestrel.platform.Platform;
+import kestrel.runtime.EventLoop;
+
+/**
+ * One thread of an API. Its sockets and its clients of the binary protocol share it, so nothing is handed between
+ * threads. Each turn it reads the sockets, steps the clients, and runs what waits for the end of the turn.
+ */
+public final class ApiLoop implements Agent {
+    private final ApiServers apis;
+    private final EventLoop loop;
+    private final ClientGroup clients;
+    private final BugNotes bugs;
+    private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+    private final Set<Channel> channels = new HashSet<>();
+
+    ApiLoop(ApiServers apis, EventLoop loop) {
+        this.apis = apis;
+        this.loop = loop;
+        clients = new ClientGroup(loop);
+        bugs = new BugNotes(loop);
+    }
+
+    public ApiServers apis() {
+        return apis;
+    }
+
+    /** The clock, and notes for the operator. For timers, use a channel's {@code eventLoop().schedule}. */
+    public Platform platform() {
+        return loop;
+    }
+
+    /** Runs the task on this loop. Safe from any thread. */
+    public void post(Runnable task) {
+        loop.post(task);
+    }
+
+    /**
+     * A new client, which this loop steps until it is closed. See {@link ApiServers#clientOptions}. The listener must
+     * override {@code onFailure}. If it or the client throws, that client fails as {@code internal}.
+     */
+    public Client connect(ClientOptions options, ReportListener listener) {
+        return clients.add(options, listener, bugs::note);
+    }
+
+    /** Tells the operator of a bug that has ended a request or a session. */
+    public void noteBug(Throwable bug) {
+        bugs.note(bug);
+    }
+
+    /** Runs the task once, after this turn's reads. Flushing there gives a connection one write for a turn. */
+    public void atEndOfTurn(Runnable task) {
+        endOfTurn.add(task);
+    }
+
+    @Override
+    public long step(long nowNanos) {
+        // Tasks may offer requests, and clients may make tasks, so the clients get their step between two rounds.
+        runWaitingTasks();
+        long dueNanos = clients.step(nowNanos);
+        return runWaitingTasks() ? nowNanos : dueNanos;
+    }
+
+    ChannelFuture register(Channel channel) {
+        channels.add(channel);
+        var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
+        return loop.netty().register(channel);
+    }
+
+    void closeChannels() {
+        List.copyOf(channels).forEach(ApiServers::shut);
+    }
+
+    private boolean runWaitingTasks() {
+        int waiting = endOfTurn.size();
+        for (int i = 0; i < waiting; i++) {
+            endOfTurn.removeFirst().run();
+        }
+        return waiting > 0;
+    }
+}

@@ -1,0 +1,18 @@
+package kestrel.apis;
+
+import io.netty.channel.Channel;
+
+/** A protocol that a gateway serves on a port of its own. */
+@FunctionalInterface
+public interface ApiServer {
+    /** Of those that have shown a key. An API bounds the others with {@link ApiServers#memory}. */
+    int MAX_CONNECTIONS = 10_000;
+
+    /** Whether it can turn requests down itself while the gateway has yet to reach funds. If not, connections are closed. */
+    default boolean answersWithoutVenue() {
+        return false;
+    }
+
+    /** Adds the protocol's handlers to a new connection, on its loop's thread. TLS is in place, where it is used. */
+    void accept(Channel channel, ApiLoop loop);
+}

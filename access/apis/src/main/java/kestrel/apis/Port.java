@@ -1,0 +1,164 @@
+package kestrel.apis;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import kestrel.platform.Address;
+import kestrel.platform.MemoryBudget;
+import kestrel.runtime.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** One API's listening socket. It deals connections to the API's threads in turn, starting them as needed. */
+final class Port extends ChannelInboundHandlerAdapter {
+    private static final int BACKLOG = 4096;
+    private static final long ACCEPT_RETRY_MILLIS = 250;
+
+    private static final int LEAST_READ_BYTES = 512;
+    /** One such read a turn, so that a flood from one connection leaves the others their share. */
+    private static final int MOST_READ_BYTES = 64 * 1024;
+
+    /** More wait in the kernel, or a busy thread would take on so many at once that it evicts some before it has read them. */
+    private static final int MAX_UNREGISTERED = 128;
+
+    /** The APIs' own limits come first. Strangers that they have evicted take a moment to go. */
+    private static final int MAX_SOCKETS = ApiServer.MAX_CONNECTIONS + 2 * MemoryBudget.MAX_STRANGERS;
+
+    private final ApiServers apis;
+    private final String name;
+    private final int threadCount;
+    private final Supplier<ApiServer> maker;
+    private final Channel server = Transport.best().newServerSocket();
+    private final List<ApiLoop> loops = new ArrayList<>();
+    private final List<HandshakeWatch> watches = new ArrayList<>();
+    private final AtomicInteger connections = new AtomicInteger();
+    private final AtomicInteger unregistered = new AtomicInteger();
+    private @Nullable ApiLoop acceptor;
+    private @Nullable ApiServer api;
+    private int next;
+
+    Port(ApiServers apis, String name, int threadCount, Supplier<ApiServer> maker) {
+        this.apis = apis;
+        this.name = name;
+        this.threadCount = threadCount;
+        this.maker = maker;
+    }
+
+    CompletableFuture<Boolean> bind(Address address, ApiLoop loop) {
+        acceptor = loop;
+        server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+        server.pipeline().addLast(this);
+        var _ = loop.register(server);
+        CompletableFuture<Boolean> bound = new CompletableFuture<>();
+        var _ = server.bind(new InetSocketAddress(address.host(), address.port()))
+                .addListener(result -> {
+                    if (result.isSuccess()) {
+                        bound.complete(true);
+                    } else {
+                        bound.completeExceptionally(new UncheckedIOException(
+                                "cannot listen for " + name + " on " + address + ": " + result.cause(),
+                                new IOException(result.cause())));
+                    }
+                });
+        return bound;
+    }
+
+    private void open() {
+        server.config().setAutoRead(unregistered.get() < MAX_UNREGISTERED);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (connections.get() >= MAX_SOCKETS) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        try {
+            deal(channel);
+        } catch (RuntimeException | Error e) {
+            channel.unsafe().closeForcibly();
+            throw e;
+        }
+    }
+
+    /** Typically the process is out of file descriptors. Waiting keeps the loop from spinning on that. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error broken) {
+            // An API that cannot load must stop the gateway, or it would look live. Netty would swallow a throw here.
+            Objects.requireNonNull(acceptor).post(() -> {
+                throw broken;
+            });
+            return;
+        }
+        Objects.requireNonNull(acceptor).platform().note("cannot accept a connection for " + name + ": " + cause);
+        server.config().setAutoRead(false);
+        var _ = server.eventLoop().schedule(this::open, ACCEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void deal(Channel channel) {
+        if (api == null) {
+            api = maker.get();
+        }
+        ApiServer protocol = api;
+        if (!apis.hasVenue() && !protocol.answersWithoutVenue()) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        SslContext tls = apis.tls();
+        if (next == loops.size()) {
+            loops.add(apis.startThread(name + "-" + next).loop());
+            watches.add(new HandshakeWatch(name, loops.getLast().platform()));
+        }
+        ApiLoop loop = loops.get(next);
+        HandshakeWatch watch = watches.get(next);
+        next = (next + 1) % threadCount;
+        channel.config()
+                .setAllocator(PooledByteBufAllocator.DEFAULT)
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, 4 * LEAST_READ_BYTES, MOST_READ_BYTES)
+                                .maxMessagesPerRead(1));
+        try {
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        } catch (ChannelException _) {
+            // The peer has reset the socket already, which the first read reports.
+        }
+        channel.pipeline().addLast(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel registered) {
+                if (tls != null) {
+                    registered.pipeline().addLast(tls.newHandler(registered.alloc()), watch);
+                }
+                protocol.accept(registered, loop);
+            }
+        });
+        connections.incrementAndGet();
+        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        if (unregistered.incrementAndGet() >= MAX_UNREGISTERED) {
+            server.config().setAutoRead(false);
+        }
+        loop.post(() -> {
+            var _ = loop.register(channel);
+            if (unregistered.getAndDecrement() == MAX_UNREGISTERED) {
+                Objects.requireNonNull(acceptor).post(this::open);
+            }
+        });
+    }
+}

@@ -1,0 +1,15 @@
+package kestrel.console;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.spec.ProcessSpec;
+
+/**
+ * What the processes said when all were asked at once.
+ *
+ * @param askedMillis by a clock that only rises while this gateway runs
+ * @param connected those that could be asked, of which some may not have answered in time
+ */
+record StatusPoll(long askedMillis, List<ProcessSpec> processes, Set<String> connected, Map<String, Vitals> answers) {}

@@ -1,0 +1,321 @@
+package kestrel.fix;
+
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.client.Client;
+import kestrel.client.RemoteSessionStore;
+import kestrel.client.SessionStoreCarrier;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Reason;
+import kestrel.protocol.funds.SessionStoreCall;
+import kestrel.protocol.funds.SessionStoreReply;
+import kestrel.state.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's copy of a session's store, and the writing of its end to funds. A record is its kind, two bytes of
+ * length, and its fields. Records become durable a <em>block</em> at a time: all that was written between two seals.
+ * A few are on their way at once, so that a report waits for one commit and not also for the rest of the one before.
+ */
+final class SessionStore {
+    private static final SessionStoreRecord[] KINDS = SessionStoreRecord.values();
+    private static final int LENGTH_BYTES = 2;
+
+    private static final int SPARE_BYTES = 4096;
+    private static final int MAX_PIECES_IN_FLIGHT = 8;
+    private static final long SCARCE_BYTES = 8 << 20;
+
+    /** Part or all of a block, until funds has it. */
+    private static final class Piece {
+        final long from;
+        final long to;
+        final boolean endsBlock;
+        final long start;
+        final boolean idle;
+        final Decoder bytes = new Decoder();
+        boolean inFlight;
+        boolean stored;
+        /** It reached funds before an earlier piece, and waits until it is the first. */
+        boolean overtook;
+
+        Piece(long from, long to, boolean endsBlock, long start, boolean idle) {
+            this.idle = idle;
+            this.from = from;
+            this.to = to;
+            this.endsBlock = endsBlock;
+            this.start = start;
+        }
+    }
+
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+    private final SessionContext context;
+    private RemoteSessionStore remote;
+    private @Nullable SessionStoreCarrier carrier;
+    private final Encoder bytes;
+    /** The position of the first of {@link #bytes}. */
+    private long base;
+
+    private long start;
+    private long durable;
+    private long sealed;
+    /** The end of the last block that has left with the carrier. */
+    private long carried;
+
+    private long neededBytes;
+    private int recordAt;
+    private SessionStoreReply.@Nullable Appended latest;
+
+    private SessionStore(SessionContext context, RemoteSessionStore remote) {
+        this.context = context;
+        this.remote = remote;
+        base = remote.start();
+        start = base;
+        durable = remote.end();
+        sealed = durable;
+        bytes = new Encoder((int) (durable - start) + SPARE_BYTES);
+    }
+
+    /** Copies a session store that another connection may be writing. The result is null if that one trimmed it meanwhile. */
+    static void load(SessionContext context, RemoteSessionStore remote, Consumer<@Nullable SessionStore> loaded) {
+        new SessionStore(context, remote).loadRest(loaded);
+    }
+
+    /**
+     * Fences the session store's writer, and reads what that has added since the copy was made. The session ends if another connection has
+     * taken the session store meanwhile, since that may be the later one.
+     */
+    void takeOver(Consumer<@Nullable SessionStore> loaded) {
+        context.then(Answer.of(remote.takeOver()), answer -> {
+            RemoteSessionStore taken = answer.value();
+            if (answer.denial() == Reason.STALE) {
+                context.abort();
+            } else if (taken == null || taken.isRedirect()) {
+                loaded.accept(null);
+            } else if (taken.follows(remote) && taken.start() <= durable) {
+                remote = taken;
+                start = taken.start();
+                durable = taken.end();
+                sealed = durable;
+                loadRest(loaded);
+            } else {
+                load(context, taken, loaded);
+            }
+        });
+    }
+
+    /** The venue's time at which it was taken over. */
+    long takenMicros() {
+        return remote.openedMicros();
+    }
+
+    /** The venue's time at which no later connection has taken it over yet. Fails if one has. */
+    CompletableFuture<Long> confirm(long pass) {
+        return remote.confirm(pass);
+    }
+
+    /** Whether an empty session store may once have been a session's, which funds has dropped to make room. */
+    boolean mayBeForgotten() {
+        return remote.keyHasLostSessionStores();
+    }
+
+    boolean mayHavePredecessor() {
+        return remote.mayHavePredecessor();
+    }
+
+    /** How long it can safely count on becoming. */
+    long roomBytes() {
+        return latest == null ? remote.roomBytes() : latest.roomBytes();
+    }
+
+    int partition() {
+        return remote.partition();
+    }
+
+    long start() {
+        return start;
+    }
+
+    long end() {
+        return base + bytes.size();
+    }
+
+    long length() {
+        return end() - start;
+    }
+
+    int heldBytes() {
+        return bytes.array().length;
+    }
+
+    /** No gateway can take over the session without all that lies before this. */
+    long durable() {
+        return durable;
+    }
+
+    /** From now on blocks leave with the session's requests, for as long as that client lasts. */
+    void carryWith(Client trader) {
+        carrier = trader.carry(remote);
+    }
+
+    /** Whether a request of the account that is offered now can be in the funds log only if the session store is, up to the position. */
+    boolean precedes(long position, long account) {
+        return position <= durable || (position <= carried && carrier != null && carrier.putAhead(carried, account));
+    }
+
+    /** Whether other sessions, which are offered the same room, could use it up before funds has this one's next claim. */
+    boolean isRoomScarce() {
+        return roomBytes() < SCARCE_BYTES;
+    }
+
+    /** Whether funds is short of room for this key. */
+    boolean isTight() {
+        return latest != null && latest.tight();
+    }
+
+    /** How much funds lets the session leave unconfirmed. */
+    long windowBytes() {
+        return latest == null ? remote.windowBytes() : latest.windowBytes();
+    }
+
+    boolean isWriting() {
+        return durable < sealed;
+    }
+
+    boolean canSeal() {
+        return pieces.size() < MAX_PIECES_IN_FLIGHT;
+    }
+
+    long unsealedBytes() {
+        return end() - sealed;
+    }
+
+    boolean hasUnsealed() {
+        return sealed < end();
+    }
+
+    /** Starts a record, whose fields go to the encoder. */
+    Encoder begin(SessionStoreRecord kind) {
+        recordAt = bytes.code(kind).reserve(LENGTH_BYTES);
+        return bytes;
+    }
+
+    void finish() {
+        int length = bytes.size() - recordAt - LENGTH_BYTES;
+        Invariant.check(length <= Character.MAX_VALUE, "a record's length fits in two bytes");
+        bytes.array()[recordAt] = (byte) length;
+        bytes.array()[recordAt + 1] = (byte) (length >> Byte.SIZE);
+    }
+
+    /** Changes a byte that has not been sealed. */
+    void set(long position, int value) {
+        Invariant.check(position >= sealed, "sealed bytes stay as they are");
+        bytes.array()[(int) (position - base)] = (byte) value;
+    }
+
+    SessionStoreRecord kindAt(long position) {
+        return KINDS[bytes.array()[(int) (position - base)]];
+    }
+
+    /** Points {@code fields} at the record's, until the next write, and returns the next record's position. */
+    long read(long position, Decoder fields) {
+        if (kindAt(position) == SessionStoreRecord.PADDING) {
+            return position + 1;
+        }
+        int at = (int) (position - base) + 1;
+        int length = (bytes.array()[at] & 0xFF) | (bytes.array()[at + 1] & 0xFF) << Byte.SIZE;
+        fields.wrap(bytes.array(), at + LENGTH_BYTES, length);
+        return position + 1 + LENGTH_BYTES + length;
+    }
+
+    /** Returns the end, which is then a position that the session store can be trimmed to. */
+    long align() {
+        while (end() % SessionStoreCall.ALIGNMENT != 0) {
+            bytes.code(SessionStoreRecord.PADDING);
+        }
+        return end();
+    }
+
+    /** Takes effect in funds with the next block. */
+    void trim(long position) {
+        start = position;
+    }
+
+    /** Starts to write a block. See {@link SessionStoreCall.Append}. */
+    void seal(boolean idle, long needed) {
+        neededBytes = needed;
+        if (start > base && start <= durable) {
+            int kept = (int) length();
+            System.arraycopy(bytes.array(), (int) (start - base), bytes.array(), 0, kept);
+            bytes.rewind(kept);
+            base = start;
+            pieces.forEach(this::findBytes);
+        }
+        for (long end = align(); sealed < end; sealed = pieces.getLast().to) {
+            long to = Math.min(end, sealed + SessionStoreCall.MAX_PIECE_BYTES);
+            // The start may lie in a later piece, and counts only with the last.
+            pieces.add(new Piece(sealed, to, to == end, Math.min(start, to), idle));
+        }
+        writePieces();
+    }
+
+    private void findBytes(Piece piece) {
+        piece.bytes.wrap(bytes.array(), (int) (piece.from - base), (int) (piece.to - piece.from));
+    }
+
+    private void writePieces() {
+        int place = 0;
+        for (Piece piece : pieces) {
+            if (place == MAX_PIECES_IN_FLIGHT || (piece.overtook && place > 0)) {
+                return;
+            }
+            if (!piece.inFlight && !piece.stored) {
+                write(piece, place == 0);
+            }
+            place++;
+        }
+    }
+
+    /** Funds turns down a piece that leaves a hole just as it does a fenced writer's, so only the first can tell. */
+    private void write(Piece piece, boolean first) {
+        piece.inFlight = true;
+        findBytes(piece);
+        SessionStoreCarrier bearer = carrier == null || carrier.hasStopped() ? null : carrier;
+        var call = (bearer == null ? remote : bearer.sessionStore())
+                .append(piece.from, piece.bytes, piece.endsBlock, piece.start, piece.idle, neededBytes)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> first && (bearer == null || !bearer.hasStopped())
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+        carried = bearer != null && piece.endsBlock ? Math.max(carried, piece.to) : carried;
+        context.then(call, reply -> {
+            piece.inFlight = false;
+            piece.stored = reply.isPresent();
+            piece.overtook = reply.isEmpty();
+            reply.ifPresent(appended -> latest = appended);
+            while (!pieces.isEmpty() && pieces.element().stored) {
+                Piece done = pieces.remove();
+                durable = done.endsBlock ? done.to : durable;
+            }
+            writePieces();
+        });
+    }
+
+    private void loadRest(Consumer<@Nullable SessionStore> loaded) {
+        if (end() == durable) {
+            loaded.accept(this);
+            return;
+        }
+        context.then(Answer.of(remote.read(end())), answer -> {
+            Decoder piece = answer.value();
+            if (piece == null) {
+                loaded.accept(null);
+            } else {
+                bytes.raw(piece.array(), piece.offset(), (int) Math.min(piece.remaining(), durable - end()));
+                loadRest(loaded);
+            }
+        });
+    }
+}

@@ -1,0 +1,48 @@
+package kestrel.fix;
+
+/** The records of a session's store. Ordinals are stored. A message starts with its MsgSeqNum and the time in ms. */
+enum SessionStoreRecord {
+    /** One byte, without a length. */
+    PADDING,
+    /** Format version, next MsgSeqNum out, accounts, history, origins. The state is empty here, and the records that follow state all of it again. */
+    RESTATEMENT,
+    /** Next MsgSeqNum out, the number in up to which all is decided, how the session ended, the state of its table, and where the cursor has moved. */
+    PROGRESS,
+    /** Partition and short number of a session in funds whose orders are this session's. */
+    SENDER,
+    /** The number of an incoming message that has had its answer while an earlier one has not. */
+    ANSWERED,
+    /** A row of the {@link OrderTable}. */
+    ROW,
+    /** The key of a row that has gone. */
+    ROW_GONE,
+    SESSION_MESSAGE,
+    NOTICE,
+    EXECUTION,
+    /** One of the {@link SentOrders}. */
+    ORDER_SENT,
+    /** The key of one that will get no row. */
+    SENT_ORDER_GONE,
+    /** All of the {@link Delivery}. */
+    DELIVERY,
+    /** One of the {@link TransientClOrdIds}. */
+    NAME,
+    /** A shard, and the position in its log after which a drop copy's reports start. */
+    REPORTS_FROM,
+    /** One account of one of the {@link MassScopes}. */
+    MASS_SCOPE,
+    /** Release 0.5.0's note of an OrigClOrdID, which requests now carry. */
+    TARGET_NAME,
+    /** One of the {@link EarlierRejects}, or with only its key its end. */
+    NAMELESS_REJECT,
+    /** One of the {@link QuotedPairs}. */
+    QUOTED_PAIR,
+    /** As a restatement, but the rows of the {@link OrderTable} stand, and are written again a few in each block. */
+    GRADUAL_RESTATEMENT,
+    /** They all have been, so the session store may start at that restatement. */
+    ROWS_RESTATED;
+
+    boolean isMessage() {
+        return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;
+    }
+}

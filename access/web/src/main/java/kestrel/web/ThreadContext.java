@@ -1,0 +1,178 @@
+package kestrel.web;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import kestrel.apis.ApiLoop;
+import kestrel.apis.Login;
+import kestrel.apis.Stall;
+import kestrel.client.Markets;
+import kestrel.platform.MemoryBudget;
+import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Reason;
+import kestrel.protocol.payout.PayoutWitness;
+
+/** What the connections on one of the API's threads share. */
+final class ThreadContext {
+    private static final long CHECK_MILLIS = 200;
+    private static final int CLIENT_BYTES = 12 << 10;
+    private static final int LISTED_BYTES = 192;
+
+    /** Has deadlines, which are looked at a few times a second. */
+    interface Watched {
+        void check(long nowNanos);
+
+        /** Moves on the deadlines that are the peer's to keep. */
+        void excuse(Stall stall);
+
+        /** Whatever the work throws ends this connection, and nothing else. */
+        void attempt(Runnable work);
+    }
+
+    final ApiLoop loop;
+    final MemoryBudget memory;
+    final List<Route> routes;
+    final Prices prices;
+    final LedgerPages ledger;
+    /** Room for one message while it is being handled. */
+    final byte[] scratch = new byte[Limits.BODY_BYTES];
+
+    final Cursors cursors = new Cursors();
+    final ReadTurns readTurns = new ReadTurns();
+
+    private final Set<Watched> watched = new LinkedHashSet<>();
+    private final Map<Use, KeySession> sessions = new HashMap<>();
+    private final Json json = new Json();
+    private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+    private final CharBuffer decoded = CharBuffer.allocate(Limits.BODY_BYTES);
+    private long checkedNanos;
+
+    ThreadContext(ApiLoop loop, List<Route> routes, Prices prices, LedgerPages ledger, ScheduledExecutorService timer) {
+        this.loop = loop;
+        memory = loop.apis().memory();
+        this.routes = routes;
+        this.prices = prices;
+        this.ledger = ledger;
+        checkedNanos = nanos();
+        // Posted, since a timer that throws is dropped in silence.
+        var _ = timer.scheduleWithFixedDelay(
+                () -> loop.post(this::check), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    long nanos() {
+        return loop.platform().nanos();
+    }
+
+    Markets markets() {
+        return loop.apis().directory().markets();
+    }
+
+    /** For a read of a pair that these markets lack. A rejection is final, and the gateway may only have missed a listing. */
+    <T> CompletableFuture<T> failUnlisted(String name, Markets markets) {
+        return loop.apis().hasWholeListing(markets, loop).thenApply(sure -> {
+            throw sure ? HttpError.of(Reason.UNKNOWN_PAIR, "unknown_pair: " + name) : HttpError.pairsInDoubt();
+        });
+    }
+
+    /** Throws a 503 if another gateway would serve any of the pairs better. */
+    void requireMarketData(int... pairs) {
+        if (Arrays.stream(pairs).anyMatch(loop.apis()::isCutFrom)) {
+            throw HttpError.cutOff();
+        }
+    }
+
+    /** Netty's own check takes a byte at a time, which was a twelfth of the thread's work. */
+    boolean isUtf8(ByteBuf message) {
+        int length = message.readableBytes();
+        message.getBytes(message.readerIndex(), scratch, 0, length);
+        return !utf8.reset()
+                .decode(ByteBuffer.wrap(scratch, 0, length), decoded.clear(), true)
+                .isError();
+    }
+
+    /** An empty writer, which is the caller's until it next gives up the thread or calls this. */
+    Json json() {
+        return json.clear();
+    }
+
+    /** What a client of the binary protocol costs however quiet it is. Each has its own listing, and a cursor. */
+    long clientBytes() {
+        Listing listing = markets().listing();
+        return CLIENT_BYTES
+                + (long) LISTED_BYTES
+                        * (listing.pairs().size() + listing.assets().size() + listing.shards());
+    }
+
+    /** Until the channel closes. */
+    void watch(Watched connection, Channel channel) {
+        watched.add(connection);
+        var _ = channel.closeFuture().addListener(_ -> forget(connection));
+    }
+
+    /** For one that has work left after its channel has closed, until {@link #forget}. */
+    void watchOn(Watched connection) {
+        watched.add(connection);
+    }
+
+    void forget(Watched connection) {
+        watched.remove(connection);
+    }
+
+    /** What protects a firm has a session apart, since funds holds back a connection that has sent too much. */
+    KeySession session(Login login, boolean protects) {
+        Use use = new Use(login.key(), protects);
+        KeySession session = sessions.get(use);
+        if (session == null || session.hasStopped()) {
+            session = new KeySession(this, login);
+            sessions.put(use, session);
+        }
+        return session;
+    }
+
+    private record Use(Key key, boolean protects) {}
+
+    /** The error to answer with. A bug is also noted for the operator. */
+    HttpError explain(Throwable thrown) {
+        HttpError error = HttpError.of(thrown);
+        if (error.status() == 500) {
+            loop.noteBug(thrown);
+        }
+        return error;
+    }
+
+    /** Tells the peer that nothing more will come, while what it still sends is read and dropped. */
+    void endOutput(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        var _ = tls != null ? tls.closeOutbound() : ((DuplexChannel) channel).shutdownOutput();
+    }
+
+    private void check() {
+        long nowNanos = nanos();
+        Stall.between(checkedNanos, nowNanos, TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS))
+                .ifPresent(stall -> watched.forEach(connection -> connection.excuse(stall)));
+        checkedNanos = nowNanos;
+        List.copyOf(watched).forEach(connection -> connection.attempt(() -> connection.check(nowNanos)));
+        sessions.values().removeIf(session -> session.check(nowNanos));
+        // So that one large answer is not kept for ever.
+        var _ = json();
+    }
+
+    PayoutWitness witness() {
+        return loop.apis().directory().venue().witness();
+    }
+}

@@ -1,0 +1,39 @@
+package kestrel.web;
+
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import kestrel.apis.ApiLoop;
+import kestrel.apis.ApiServer;
+import kestrel.apis.ApiServers;
+import kestrel.platform.ConnectionShares;
+
+/** A gateway's HTTP and WebSocket API. */
+public final class WebApi implements ApiServer {
+    private final List<Route> routes;
+    private final Prices prices;
+    private final ConnectionShares shares = new ConnectionShares(MAX_CONNECTIONS);
+    private final LedgerPages ledger;
+    private final Map<ApiLoop, ThreadContext> shifts = new ConcurrentHashMap<>();
+
+    /** {@code more} are served beside the trading API, which has {@code /openapi.json} and {@code /v1/}. */
+    public WebApi(ApiServers apis, LedgerSource source, List<Route> more) {
+        prices = new Prices(apis.marketData());
+        ledger = new LedgerPages(apis.site().spec().secret(), source);
+        routes = Stream.concat(Api.routes().stream(), more.stream()).toList();
+    }
+
+    @Override
+    public boolean answersWithoutVenue() {
+        return true;
+    }
+
+    @Override
+    public void accept(Channel channel, ApiLoop loop) {
+        ThreadContext shift =
+                shifts.computeIfAbsent(loop, _ -> new ThreadContext(loop, routes, prices, ledger, channel.eventLoop()));
+        new HttpConnection(shift, shares, channel).start();
+    }
+}

@@ -1,0 +1,107 @@
+package kestrel.runtime;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes large files at once, but gives their space back in pieces. A file system that tells its device of freed blocks
+ * holds up every sync meanwhile, for a time that grows with their size. If the process dies, the kernel frees the rest.
+ */
+final class PacedDeleter {
+    static final long LEAST_PIECE_BYTES = 1 << 20;
+    /** A piece is this part of all that waits, so that any backlog shrinks within seconds. */
+    private static final int PIECES = 32;
+
+    private static final int MAX_FILES = 128;
+    private static final long MEAN_GAP_NANOS = 200_000_000;
+
+    private final ArrayDeque<FileChannel> waiting = new ArrayDeque<>();
+    private long waitingBytes;
+
+    void delete(Path file) throws IOException {
+        FileChannel held = hold(file);
+        try {
+            Files.deleteIfExists(file);
+            if (held != null && take(held)) {
+                held = null;
+            }
+        } finally {
+            if (held != null) {
+                held.close();
+            }
+        }
+    }
+
+    /** Null if the file is small, or if its contents have another name and so must stay. */
+    private static @Nullable FileChannel hold(Path file) {
+        try {
+            boolean alone = Files.getAttribute(file, "unix:nlink", LinkOption.NOFOLLOW_LINKS)
+                    .equals(1);
+            return alone && Files.size(file) > LEAST_PIECE_BYTES
+                    ? FileChannel.open(file, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)
+                    : null;
+        } catch (IOException | UnsupportedOperationException _) {
+            return null;
+        }
+    }
+
+    private synchronized boolean take(FileChannel file) throws IOException {
+        if (waiting.size() >= MAX_FILES) {
+            return false;
+        }
+        waitingBytes += file.size();
+        waiting.add(file);
+        if (waiting.size() == 1) {
+            Thread.ofPlatform().name("shredder").daemon().start(() -> run(file));
+        }
+        return true;
+    }
+
+    private void run(FileChannel first) {
+        for (FileChannel file = first; file != null; file = next()) {
+            try (FileChannel closing = file) {
+                shred(closing);
+            } catch (IOException _) {
+                // Closing it has freed the rest.
+            }
+        }
+    }
+
+    private void shred(FileChannel file) throws IOException {
+        long size = file.size();
+        try {
+            while (size > 0) {
+                // Processes that share a device often delete at the same moment.
+                LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2 * MEAN_GAP_NANOS));
+                long piece = Math.min(size, pieceBytes());
+                size -= piece;
+                freed(piece);
+                // Without the sync, the journal would gather many pieces and free them together.
+                file.truncate(size).force(true);
+            }
+        } finally {
+            freed(size);
+        }
+    }
+
+    private synchronized long pieceBytes() {
+        return Math.max(LEAST_PIECE_BYTES, waitingBytes / PIECES);
+    }
+
+    private synchronized void freed(long bytes) {
+        waitingBytes -= bytes;
+    }
+
+    private synchronized @Nullable FileChannel next() {
+        waiting.remove();
+        return waiting.peek();
+    }
+}

@@ -1,0 +1,84 @@
+package kestrel.cli.warm;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.bench.api.ApiClient;
+import kestrel.bench.api.ApiEndpoints;
+import kestrel.bench.api.ApiKind;
+import kestrel.bench.api.ClientContext;
+import kestrel.bench.workload.Message;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.cluster.ClusterFolder;
+import kestrel.pipeline.spec.Role;
+import kestrel.protocol.Listing;
+import kestrel.protocol.client.Accounts;
+import kestrel.runtime.EventLoop;
+
+/** The part of a {@link Drill} that goes through FIX, WebSocket and HTTP. Each has a client on every gateway. */
+final class ApiDrill {
+    /** The accounts from here on are the APIs'. They get a market maker each. */
+    static final long FIRST_ACCOUNT = Script.ACCOUNTS * 7 / 10 + 1;
+
+    private static final List<ApiKind> DOORS = List.of(ApiKind.FIX, ApiKind.WEBSOCKET, ApiKind.HTTP);
+    private static final int MAX_OUTSTANDING = 200;
+    /** Each takes a connection. */
+    private static final int MAX_OUTSTANDING_POSTS = 16;
+
+    private final List<Trader> traders = new ArrayList<>();
+    private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+    private final long accountsEach;
+
+    private static final class Trader {
+        final ApiClient client;
+        int room;
+
+        Trader(ApiKind api, ApiEndpoints entrance, ClientContext seat) {
+            room = api == ApiKind.HTTP ? MAX_OUTSTANDING_POSTS : MAX_OUTSTANDING;
+            client = api.connect(entrance, seat);
+        }
+    }
+
+    /** @param reader reads balances for the APIs that have no message for it */
+    ApiDrill(EventLoop loop, ClusterFolder folder, Listing listing, Client reader) {
+        ApiEndpoints entrance = new ApiEndpoints(ApiKind.ALL, folder, folder.members(Role.GATEWAY), listing);
+        int gateways = folder.gateways().size();
+        accountsEach = Math.ceilDiv(Script.ACCOUNTS - FIRST_ACCOUNT + 1, DOORS.size() * gateways);
+        for (int i = 0; i < DOORS.size() * gateways; i++) {
+            int number = i;
+            long first = FIRST_ACCOUNT + i * accountsEach;
+            Accounts.Slice accounts = new Accounts.Slice(first, first + accountsEach - 1, 1, 0);
+            ClientContext seat = new ClientContext(
+                    loop, i, accounts, report -> onReport(number, report), () -> reader, () -> reader, endOfTurn::add);
+            traders.add(new Trader(DOORS.get(i / gateways), entrance, seat));
+        }
+    }
+
+    /** An API that is behind misses the message, so that it does not hold up the rest of the drill. */
+    void send(Message message) {
+        Trader trader = traders.get((int) ((message.request.account - FIRST_ACCOUNT) / accountsEach));
+        if (trader.room <= 0 || !trader.client.whenReady().isDone()) {
+            return;
+        }
+        if (message.kind == Message.Kind.READ) {
+            trader.room--;
+            var _ = trader.client.balances(message.request.account).whenComplete((_, _) -> trader.room++);
+        } else if (trader.client.offer(message.request, 0)) {
+            trader.room--;
+        }
+    }
+
+    void endTurn() {
+        while (!endOfTurn.isEmpty()) {
+            endOfTurn.removeFirst().run();
+        }
+    }
+
+    private void onReport(int number, Report report) {
+        if (report.own && (report.firstResult || report.event == Event.REFUSED || report.event == Event.REJECTED)) {
+            traders.get(number).room++;
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package kestrel.cli.warm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kestrel.bench.Wait;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class ApiDrillTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final List<String> DOOR_THREADS = List.of("fix-0", "http-0");
+
+    /** An API starts its threads only for a connection, and the drill connects once its accounts are funded. */
+    @Test
+    void aGatewaysStandInServesEveryApiAndLeavesNoThreadBehind() {
+        CompletableFuture<?> played;
+        try (WarmUpCluster throwaway =
+                new WarmUpCluster(new Script(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
+            played = CompletableFuture.runAsync(() -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false));
+            assertThat(Wait.until(PATIENCE, () -> threads().containsAll(DOOR_THREADS)))
+                    .isTrue();
+        }
+        played.join();
+        assertThat(threads()).doesNotContainAnyElementsOf(DOOR_THREADS).doesNotContain("doors", "stand-in");
+    }
+
+    private static List<String> threads() {
+        return Thread.getAllStackTraces().keySet().stream().map(Thread::getName).toList();
+    }
+}

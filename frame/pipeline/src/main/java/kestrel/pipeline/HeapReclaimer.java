@@ -1,0 +1,29 @@
+package kestrel.pipeline;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Has a state that was dropped make room for the next. By itself the collector would wait until the heap is full, which can
+ * be far beyond the process's share of its host. Any thread may use it.
+ */
+final class HeapReclaimer {
+    /** A smaller state is not worth stopping the process for. */
+    private static final long LEAST_BYTES = 8 << 20;
+
+    private final Runnable collect;
+    private final AtomicBoolean holdsState = new AtomicBoolean();
+
+    HeapReclaimer(Runnable collect) {
+        this.collect = collect;
+    }
+
+    void onStateDropped() {
+        holdsState.set(true);
+    }
+
+    void beforeLoad(long bytes) {
+        if (bytes >= LEAST_BYTES && holdsState.getAndSet(false)) {
+            collect.run();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package kestrel.pipeline.health;
+
+import kestrel.pipeline.spec.ServiceNames;
+
+/** Whether a copy of a service could do without the others. No copy is let go until another {@link #isWhole}. */
+public enum ReplicaIntegrity {
+    LOG_HOLE("lacks part of its log, and is mending it from the other copies; keep them"),
+    LOG_UNCHECKED("has yet to check its log and take a snapshot"),
+    ARCHIVE_HOLE(
+            "cannot read part of %s in its archive, or cannot add to it; keep the other copies, and check that the archive's storage is there and has room"),
+    ARCHIVE_UNCHECKED("has yet to read its archive through"),
+    ARCHIVE_LOSS("cannot read part of %s in its archive, and no other copy has it; put it back from a backup"),
+    WHOLE("is whole");
+
+    private final String words;
+
+    ReplicaIntegrity(String words) {
+        this.words = words;
+    }
+
+    /** Whether its log has been read back over all that anyone needs, and it can restart from its files. */
+    public boolean hasLog() {
+        return this != LOG_HOLE && this != LOG_UNCHECKED;
+    }
+
+    /** Whether it has all that any copy has. */
+    public boolean isWhole() {
+        return this == WHOLE || this == ARCHIVE_LOSS;
+    }
+
+    public boolean isHole() {
+        return this == LOG_HOLE || this == ARCHIVE_HOLE || this == ARCHIVE_LOSS;
+    }
+
+    /** The rest of a sentence about a copy. */
+    public String describe(String service) {
+        return words.formatted(
+                service.equals(ServiceNames.SETTLEMENT)
+                        ? "the ledger"
+                        : ServiceNames.isShard(service) ? "the record of orders" : "the funds log");
+    }
+}

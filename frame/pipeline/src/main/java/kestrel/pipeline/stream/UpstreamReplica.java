@@ -1,0 +1,132 @@
+package kestrel.pipeline.stream;
+
+import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.Link;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.platform.Agent;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** A consumer's subscription to one copy of a log. An active one brings entries; a standby only says where it ends. */
+final class UpstreamReplica {
+    private static final long RETRY_NANOS = 100_000_000;
+
+    final Link link;
+    /** The end of the copy's log and its watermark, as last heard. */
+    long tipPosition;
+
+    long tipWatermark;
+    /** Until when it is not preferred, because it was slow. */
+    long shunnedUntil = Long.MIN_VALUE;
+
+    boolean answered;
+    boolean live;
+    boolean busy;
+    boolean repairing;
+
+    @Nullable
+    StreamEnd ended;
+
+    private final Upstream stream;
+    private final int slot;
+    private long serial;
+    private int generation;
+    private long retryAt;
+    private long pinSent = -1;
+    private int pinGeneration;
+
+    UpstreamReplica(Upstream stream, Link link, int slot) {
+        this.stream = stream;
+        this.link = link;
+        this.slot = slot;
+    }
+
+    int slot() {
+        return slot;
+    }
+
+    boolean isCurrent(long messageSerial) {
+        return serial == messageSerial && isSubscribed();
+    }
+
+    boolean isSubscribed() {
+        return serial != 0 && link.isOpen() && link.generation() == generation;
+    }
+
+    /** Subscribed and known to serve the stream. */
+    boolean isServing() {
+        return answered && isSubscribed();
+    }
+
+    /** When to subscribe again, if it is not subscribed. */
+    long retryAt() {
+        return link.isOpen() ? retryAt : Agent.IDLE;
+    }
+
+    /** A window of zero makes it a standby. */
+    void subscribe(long newSerial, StreamSpec spec, @Nullable Cursor from, long window) {
+        answered &= isSubscribed();
+        serial = newSerial;
+        generation = link.generation();
+        Encoder out =
+                link.begin(MessageType.SUBSCRIBE).varint(slot).varint(serial).varint(window);
+        spec.write(out);
+        out.flag(from != null);
+        if (from != null) {
+            from.write(out);
+        }
+        out.flag(stream.isUnproven(from));
+        link.send();
+    }
+
+    void grant(long totalBytes) {
+        link.begin(MessageType.CREDIT).varint(slot).varint(totalBytes);
+        link.send();
+    }
+
+    void checkChain(Cursor cursor) {
+        cursor.write(link.begin(MessageType.CHECK_CHAIN).varint(slot));
+        link.send();
+    }
+
+    void pin(String service, String consumer, long position) {
+        if (link.isOpen() && (position != pinSent || link.generation() != pinGeneration)) {
+            pinSent = position;
+            pinGeneration = link.generation();
+            link.begin(MessageType.PIN).text(service).text(consumer).varint(position);
+            link.send();
+        }
+    }
+
+    void unsubscribe() {
+        if (isSubscribed()) {
+            link.begin(MessageType.UNSUBSCRIBE).varint(slot);
+            link.send();
+        }
+        serial = 0;
+    }
+
+    void onData(Decoder message) {
+        int flags = message.u8();
+        live = (flags & Subscription.LIVE) != 0;
+        busy = (flags & Subscription.BUSY) != 0;
+        tipPosition = message.varint();
+        tipWatermark = message.i64();
+        answered = true;
+        stream.stir();
+        boolean reads = message.hasRemaining() && stream.onEntries(this, message);
+        if (ended != StreamEnd.UNREADABLE || reads) {
+            ended = null;
+        }
+    }
+
+    void onEnd(StreamEnd why, long nowNanos) {
+        serial = 0;
+        answered = false;
+        repairing = why == StreamEnd.REPAIRING;
+        ended = repairing ? StreamEnd.UNREADABLE : why;
+        retryAt = nowNanos + RETRY_NANOS;
+        stream.onCopyEnded();
+    }
+}

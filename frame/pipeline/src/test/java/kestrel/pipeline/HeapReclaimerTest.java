@@ -1,0 +1,43 @@
+package kestrel.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HeapReclaimerTest {
+    private static final long LARGE_BYTES = 100 << 20;
+
+    private int collections;
+
+    @Test
+    void isCollectedOnceBeforeALargeStateFollowsADroppedOne() {
+        HeapReclaimer garbage = new HeapReclaimer(() -> collections++);
+        garbage.beforeLoad(LARGE_BYTES);
+        garbage.onStateDropped();
+        garbage.beforeLoad(1000);
+        assertThat(collections).isZero();
+
+        garbage.beforeLoad(LARGE_BYTES);
+        garbage.beforeLoad(LARGE_BYTES);
+        assertThat(collections).isOne();
+    }
+
+    @Test
+    void aStoreAsksForOneBeforeItLoadsAStateAgain() {
+        Rig rig = new Rig(1);
+        var machine = rig.world.host("a");
+        SessionStore first = rig.sessionStore("a", SessionStore.HEAVY);
+        first.record(LongStream.of(1));
+        rig.await(() -> first.store().newestSnapshotEnd() > 0);
+        machine.kill();
+        SessionStore restarted = rig.sessionStore("a", SessionStore.HEAVY);
+        assertThat(machine.collections()).isZero();
+
+        AtomicBoolean loaded = new AtomicBoolean();
+        machine.post(() -> restarted.store().reloadState(_ -> loaded.set(true)));
+        rig.await(loaded::get);
+        assertThat(machine.collections()).isOne();
+    }
+}

@@ -1,0 +1,178 @@
+package kestrel.replication.watch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.pipeline.health.Degradation;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.platform.RarePath;
+import kestrel.protocol.Encoder;
+import kestrel.replication.consensus.Consensus;
+import kestrel.replication.consensus.Group;
+import kestrel.replication.consensus.LeaderPenalty;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the lead with a member that serves well. The members tell each other their {@link Fitness}; one that another
+ * clearly beats is degraded, and if it leads, it hands over. It changes no rule of voting, so it cannot affect safety.
+ */
+final class LeaderPlacement {
+    private static final long FRESH_NANOS = 1_000_000_000;
+
+    private record Rival(String name, Fitness fitness, LeaderPenalty handicap, boolean hearsThird, long heardAt) {}
+
+    private final Group group;
+    private final Consensus consensus;
+    private final Probes probes;
+    private final DegradationRule yardstick;
+    private final Map<String, Rival> rivals = new TreeMap<>();
+    private final Suspicion suspicion = new Suspicion();
+    private final HandOverBackoff restraint = new HandOverBackoff();
+    private long ledTerm;
+    private long ledSince;
+    private long toldAllAt;
+
+    LeaderPlacement(Group group, Consensus consensus, Probes probes) {
+        this.probes = probes;
+        this.group = group;
+        this.consensus = consensus;
+        yardstick = DegradationRule.of(group.host.tuning());
+        group.host.mesh().on(MessageType.FITNESS, (from, message) -> {
+            long nowNanos = group.host.platform().nanos();
+            boolean hearsThird = message.flag();
+            group.vouchedFor[thirdBeside(group.indexOf(from)).index()] = hearsThird;
+            long degradedInTerm = message.varint();
+            if (degradedInTerm > 0) {
+                restraint.onDegradedLeader(degradedInTerm, nowNanos);
+            }
+            if (message.hasRemaining()) {
+                LeaderPenalty handicap = LeaderPenalty.read(message);
+                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), handicap, hearsThird, nowNanos));
+            } else {
+                rivals.remove(from.peer());
+            }
+        });
+    }
+
+    @Nullable
+    Degradation verdict() {
+        return suspicion.verdict();
+    }
+
+    boolean hasWellRival(long nowNanos) {
+        return rivals.values().stream()
+                .anyMatch(rival -> !rival.handicap.degraded() && nowNanos - rival.heardAt < FRESH_NANOS);
+    }
+
+    /**
+     * @param own null while this member could not lead anyway
+     * @param gatewaysSilent whether no gateway has been heard for as long as it takes to give up on a leader. To clients
+     *     the two are the same
+     */
+    void look(@Nullable Fitness own, boolean gatewaysSilent, long nowNanos) {
+        List<Rival> better = rivals.values().stream()
+                .map(rival -> corrected(rival, nowNanos))
+                .filter(rival -> own != null
+                        && nowNanos - rival.heardAt < FRESH_NANOS
+                        && own.flawBeside(rival.fitness, yardstick) != null)
+                .toList();
+        Degradation flaw =
+                own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, yardstick);
+        if (own != null
+                && flaw != null
+                && gatewaysSilent
+                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, 0)) {
+            suspicion.convict(flaw, nowNanos);
+        } else if (own != null
+                && flaw != null
+                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, group.timeoutNanos)) {
+            // Each moment adds to what the next leader must catch up on.
+            suspicion.observeGrave(flaw, nowNanos);
+        } else if (own != null) {
+            suspicion.observe(flaw, nowNanos);
+        }
+        long unwell = rivals.values().stream()
+                .filter(rival -> rival.handicap.degraded())
+                .count();
+        if (unwell + (group.handicap.degraded() ? 1 : 0) > 1) {
+            restraint.onMostDegraded(nowNanos);
+        }
+        boolean leads = consensus.leader() != null;
+        if (leads && ledTerm != group.term()) {
+            ledTerm = group.term();
+            ledSince = nowNanos;
+        }
+        boolean failsAsLeader = leads && suspicion.isAcute();
+        tell(own, failsAsLeader, nowNanos);
+        if (failsAsLeader && own != null && !consensus.isHandingOver()) {
+            restraint.onDegradedLeader(ledTerm, nowNanos);
+            handOver(own, better, nowNanos);
+        }
+    }
+
+    /**
+     * A rival that has only this member to commit with waits for it as long as the reverse. Its own figure is as old as
+     * that wait is long, so while the wait grows, each of the two would find the other better.
+     */
+    private Rival corrected(Rival rival, long nowNanos) {
+        return rival.hearsThird
+                ? rival
+                : new Rival(
+                        rival.name,
+                        rival.fitness.withFollowerWait(probes.waitNanos(rival.name, nowNanos)),
+                        rival.handicap,
+                        false,
+                        rival.heardAt);
+    }
+
+    private void handOver(Fitness own, List<Rival> better, long nowNanos) {
+        List<Rival> best = better.stream()
+                .filter(rival ->
+                        better.stream().allMatch(other -> rival.fitness.flawBeside(other.fitness, yardstick) == null))
+                .toList();
+        boolean tenureOver = nowNanos - ledSince >= restraint.leastTenureNanos();
+        List<String> successors = best.stream()
+                .filter(rival -> best.stream().noneMatch(other -> rival.handicap.isWorseThan(other.handicap)))
+                .filter(rival -> tenureOver || own.isCutOffBeside(rival.fitness, yardstick))
+                .map(Rival::name)
+                .toList();
+        if (consensus.handOver(successors::contains, nowNanos)) {
+            group.reached(RarePath.SICK_LEADER_REPLACED);
+        }
+    }
+
+    /** Hands over to one of these, if it would serve as well. */
+    void yieldTo(List<String> members, Fitness own, long nowNanos) {
+        List<String> fit = rivals.values().stream()
+                .filter(rival -> members.contains(rival.name) && nowNanos - rival.heardAt < FRESH_NANOS)
+                .filter(rival ->
+                        !rival.handicap.isWorseThan(group.handicap) && rival.fitness.flawBeside(own, yardstick) == null)
+                .map(Rival::name)
+                .toList();
+        var _ = consensus.handOver(fit::contains, nowNanos);
+    }
+
+    private Group.Peer thirdBeside(int member) {
+        return group.peers.get(group.peers.getFirst().index() == member ? 1 : 0);
+    }
+
+    private void tell(@Nullable Fitness own, boolean failsAsLeader, long nowNanos) {
+        boolean overdue = nowNanos - toldAllAt >= FRESH_NANOS / 4;
+        toldAllAt = overdue ? nowNanos : toldAllAt;
+        for (Group.Peer peer : group.peers) {
+            // Each one would only wait behind the last, and take its share of a link that is already full.
+            if (!overdue && probes.waitNanos(peer.link().peer(), nowNanos) > group.timeoutNanos) {
+                continue;
+            }
+            String third = thirdBeside(peer.index()).link().peer();
+            Encoder out = peer.link()
+                    .begin(MessageType.FITNESS)
+                    .flag(probes.waitNanos(third, nowNanos) < group.timeoutNanos)
+                    .varint(failsAsLeader ? ledTerm : 0);
+            if (own != null) {
+                own.write(group.handicap.write(out));
+            }
+            peer.link().send();
+        }
+    }
+}

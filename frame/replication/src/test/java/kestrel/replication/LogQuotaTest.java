@@ -1,0 +1,64 @@
+package kestrel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import kestrel.replication.LogQuota.Claim;
+import org.junit.jupiter.api.Test;
+
+class LogQuotaTest {
+    private static final long HEAVY = 1;
+    private static final long LIGHT = 2;
+
+    @Test
+    void newConnectionsBuyAKeyOnlyASmallPartOfTheRoom() {
+        LogQuota rations = new LogQuota();
+        rations.serve(0, 1 << 30);
+        long connections = 0;
+        while (rations.allows(HEAVY, connections, Claim.ORDINARY)) {
+            rations.charge(HEAVY, connections++, 30_000);
+        }
+        assertThat(connections * 30_000).isLessThan((1 << 30) / 64);
+    }
+
+    @Test
+    void aKeyPastItsOverdraftStillAttachesAndOneFarPastItStillCancels() {
+        LogQuota rations = new LogQuota();
+        rations.serve(0, 1 << 30);
+        long connections = 0;
+        while (rations.allows(HEAVY, connections, Claim.LARGE)) {
+            rations.charge(HEAVY, connections++, 30_000);
+        }
+        assertThat(rations.allows(HEAVY, connections, Claim.ORDINARY)).isTrue();
+        while (rations.allows(HEAVY, connections, Claim.ORDINARY)) {
+            rations.charge(HEAVY, connections++, 30_000);
+        }
+
+        assertThat(connections * 30_000).isLessThan((1 << 30) / 64);
+        assertThat(rations.allows(HEAVY, connections, Claim.CANCELS)).isTrue();
+        assertThat(rations.allows(HEAVY, 0, Claim.CANCELS)).as("in debt itself").isFalse();
+    }
+
+    @Test
+    void aKeyThatLogsAllItCanForADayStaysWithinTheRoomAndHoldsUpNoOther() {
+        LogQuota rations = new LogQuota();
+        long room = 1 << 30;
+        for (long now = 0; now < Duration.ofDays(1).toNanos(); now = rations.dueAtNanos()) {
+            rations.serve(now, room);
+            while (rations.allows(HEAVY, 1, Claim.LARGE)) {
+                rations.charge(HEAVY, 1, 30_000);
+                room -= 30_000;
+            }
+            assertThat(rations.allows(LIGHT, 2, Claim.LARGE)).isTrue();
+            assertThat(rations.allows(HEAVY, 3, Claim.LARGE))
+                    .as("the key's other connection")
+                    .isTrue();
+            rations.charge(LIGHT, 2, 16);
+            rations.charge(HEAVY, 3, 16);
+            room -= 72;
+            rations.endServing();
+            assertThat(rations.dueAtNanos() - now).isLessThanOrEqualTo(LogQuota.LONGEST_GAP_NANOS);
+        }
+        assertThat(room).isBetween((1L << 30) / 8, (1L << 30) / 6);
+    }
+}

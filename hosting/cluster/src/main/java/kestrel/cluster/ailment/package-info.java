@@ -1,5 +1,0 @@
-/** Slow, full and cut-off machines, acted out inside a test cluster's processes. */
-@NullMarked
-package kestrel.cluster.ailment;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,31 @@
+package kestrel.bench.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Balance;
+
+/**
+ * One trader's connection through some API. Like {@link kestrel.client.Client}, it belongs to one thread, reconnects
+ * and resends by itself, and tells its listener each report once, with {@code own}, {@code tag} and {@code firstResult}.
+ */
+public interface ApiClient {
+    CompletableFuture<?> whenReady();
+
+    /** Copies the request, or returns false if it cannot take one now. */
+    boolean offer(Request request, long tag);
+
+    CompletableFuture<List<Balance>> balances(long account);
+
+    /** Completes once the listener has had every event of the requests answered so far. */
+    CompletableFuture<?> sync();
+
+    /** Whether it is not ready, or has requests with no result. */
+    boolean isWaiting();
+
+    long reconnects();
+
+    String describe();
+
+    void endSession();
+}

@@ -1,0 +1,380 @@
+package kestrel.bench.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import kestrel.bench.api.OpenRequests.Open;
+import kestrel.client.Markets;
+import kestrel.fix.wire.Fields;
+import kestrel.fix.wire.Framer;
+import kestrel.fix.wire.Kestrel;
+import kestrel.fix.wire.Wire;
+import kestrel.pipeline.spec.Endpoints;
+import kestrel.platform.Address;
+import kestrel.protocol.Action;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.Balance;
+import org.jspecify.annotations.Nullable;
+
+/** A FIX initiator that fails over as a stock one does: to the next address, with its sequence numbers intact. */
+final class FixClient implements ApiClient {
+    private static final long TICK_MILLIS = 20;
+    private static final long PROBE_NANOS = 200_000_000;
+    private static final long SILENCE_NANOS = 1_000_000_000;
+    private static final long LOGON_NANOS = 10_000_000_000L;
+    private static final long HEARTBEAT_SECONDS = 30;
+    /** The gateway starts on a burst while the rest is written. */
+    private static final int BYTES_PER_WRITE = 8 << 10;
+
+    private record Sent(long seq, long millis, Open open) {}
+
+    private final ApiEndpoints entrance;
+    private final ClientContext seat;
+    private final List<Address> addresses;
+    private final String name;
+    private final Wire wire = new Wire();
+    private final OpenRequests requests;
+    private final FixReports reports;
+    private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+    private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
+    private final Map<String, CompletableFuture<Boolean>> syncs = new LinkedHashMap<>();
+    private final Future<?> ticker;
+    private @Nullable Channel channel;
+    private @Nullable ByteBuf batch;
+    private String state = "connecting";
+    private boolean loggedOn;
+    private boolean askedForGap;
+    private boolean probing;
+    private long dials;
+    private long logons;
+    private long nextOut = 1;
+    private long nextIn = 1;
+    private long heardNanos;
+
+    FixClient(ApiEndpoints entrance, ClientContext seat) {
+        this.entrance = entrance;
+        this.seat = seat;
+        addresses = entrance.addresses(Endpoints::fix);
+        name = "bench-" + seat.number();
+        requests = new OpenRequests(seat.listener(), _ -> {});
+        reports = new FixReports(entrance.markets, requests::tell);
+        ticker = seat.loop().netty().scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<?> whenReady() {
+        return whenReady;
+    }
+
+    @Override
+    public boolean offer(Request request, long tag) {
+        Open open = whenReady.isDone() ? requests.add(request, tag) : null;
+        if (open == null) {
+            return false;
+        }
+        while (!unanswered.isEmpty() && unanswered.element().open.answered) {
+            unanswered.remove();
+        }
+        Sent sent = new Sent(nextOut++, System.currentTimeMillis(), open);
+        unanswered.add(sent);
+        if (loggedOn) {
+            write(sent, false);
+        }
+        return true;
+    }
+
+    /** FIX has no message for this. */
+    @Override
+    public CompletableFuture<List<Balance>> balances(long account) {
+        return seat.reader().get().balances(account);
+    }
+
+    @Override
+    public CompletableFuture<?> sync() {
+        String id = Kestrel.SYNC_PREFIX + nextOut + "-" + syncs.size();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        syncs.put(id, done);
+        if (loggedOn) {
+            testRequest(id);
+        }
+        return done;
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !loggedOn || !requests.isEmpty() || !syncs.isEmpty();
+    }
+
+    @Override
+    public long reconnects() {
+        return Math.max(0, logons - 1);
+    }
+
+    @Override
+    public String describe() {
+        return "FIX session " + name + ": " + state;
+    }
+
+    @Override
+    public void endSession() {
+        ticker.cancel(false);
+        if (loggedOn) {
+            send(begin(FIX44MsgTypes.Logout, nextOut++));
+            flush();
+        }
+        hangUp();
+    }
+
+    private void tick() {
+        long silentNanos = System.nanoTime() - heardNanos;
+        if (channel == null) {
+            heardNanos = System.nanoTime();
+            Address address = addresses.get((int) ((seat.number() + dials++) % addresses.size()));
+            channel = entrance.dial(seat, address, new Handler()).channel();
+        } else if (!channel.isOpen()
+                || silentNanos > (!loggedOn ? LOGON_NANOS : probing ? SILENCE_NANOS : Long.MAX_VALUE)) {
+            hangUp();
+        } else if (loggedOn && !probing && silentNanos > PROBE_NANOS) {
+            probing = true;
+            heardNanos = System.nanoTime();
+            testRequest("probe");
+        }
+    }
+
+    private void hangUp() {
+        if (channel != null) {
+            var _ = channel.close();
+        }
+        channel = null;
+        loggedOn = false;
+        flush();
+    }
+
+    private void logOn() {
+        if (!whenReady.isDone()) {
+            nextOut = 1;
+        }
+        askedForGap = false;
+        Accounts.Slice slice = seat.accounts();
+        begin(FIX44MsgTypes.Logon, nextOut++)
+                .put(FIX44Tags.EncryptMethod, 0L)
+                .put(FIX44Tags.HeartBtInt, HEARTBEAT_SECONDS);
+        wire.put(FIX44Tags.ResetSeqNumFlag, whenReady.isDone() ? 'N' : 'Y');
+        wire.put(FIX44Tags.Username, entrance.key.id()).put(FIX44Tags.Password, entrance.key.secret());
+        send(wire.put(
+                Kestrel.ACCOUNTS, slice.first() + "-" + slice.last() + "%" + slice.modulus() + "=" + slice.residue()));
+    }
+
+    private void onMessage(Fields message) {
+        long seq = message.number(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE);
+        char type = message.type();
+        if (type == FIX44MsgTypes.Logon) {
+            loggedOn = true;
+            logons++;
+            state = "logged on";
+            whenReady.complete(true);
+            syncs.keySet().forEach(this::testRequest);
+        } else if (type == FIX44MsgTypes.ResendRequest) {
+            resend(message.number(FIX44Tags.BeginSeqNo, 1, nextOut));
+        } else if (type == FIX44MsgTypes.Logout) {
+            onLogout(message.text(FIX44Tags.Text, ""));
+        }
+        if (seq == nextIn) {
+            nextIn++;
+            askedForGap = false;
+            onExpected(message, type);
+        } else if (seq > nextIn && !askedForGap && loggedOn) {
+            askedForGap = true;
+            send(begin(FIX44MsgTypes.ResendRequest, nextOut++)
+                    .put(FIX44Tags.BeginSeqNo, nextIn)
+                    .put(FIX44Tags.EndSeqNo, 0L));
+        } else if (seq < nextIn && !message.flag(FIX44Tags.PossDupFlag)) {
+            throw new IllegalStateException(name + " expected message " + nextIn + ", and got " + seq);
+        }
+    }
+
+    private void onExpected(Fields message, char type) {
+        switch (type) {
+            case FIX44MsgTypes.ExecutionReport, FIX44MsgTypes.OrderCancelReject ->
+                reports.read(type, tag -> message.has(tag) ? message.value(tag) : null);
+            case FIX44MsgTypes.SequenceReset -> nextIn = message.number(FIX44Tags.NewSeqNo, nextIn, Long.MAX_VALUE);
+            case FIX44MsgTypes.TestRequest ->
+                send(begin(FIX44MsgTypes.Heartbeat, nextOut++)
+                        .put(FIX44Tags.TestReqID, message.text(FIX44Tags.TestReqID)));
+            case FIX44MsgTypes.Heartbeat -> {
+                CompletableFuture<Boolean> sync = syncs.remove(message.text(FIX44Tags.TestReqID, ""));
+                if (sync != null) {
+                    sync.complete(true);
+                }
+            }
+            case FIX44MsgTypes.BusinessMessageReject ->
+                reports.readDenialOf(changeThatIsDenied(message), tag -> message.has(tag) ? message.value(tag) : null);
+            case FIX44MsgTypes.Reject -> throw unexpected(message);
+            default -> {}
+        }
+    }
+
+    /** Only a cancel or replace may be answered so, when its order's status cannot be had. */
+    private Request changeThatIsDenied(Fields reject) {
+        long seq = reject.number(FIX44Tags.RefSeqNum, 0, Long.MAX_VALUE);
+        return unanswered.stream()
+                .filter(sent -> sent.seq == seq && sent.open.request.action != Action.NEW)
+                .findFirst()
+                .orElseThrow(() -> unexpected(reject))
+                .open
+                .request;
+    }
+
+    private IllegalStateException unexpected(Fields reject) {
+        return new IllegalStateException(name + " got a reject: " + reject.text(FIX44Tags.Text, ""));
+    }
+
+    private void onLogout(String why) {
+        state = "logged out: " + why;
+        if (!why.startsWith("too_slow") && !why.startsWith("timed_out")) {
+            throw new IllegalStateException(describe());
+        }
+        hangUp();
+    }
+
+    private void resend(long first) {
+        long next = first;
+        for (Sent sent : unanswered) {
+            if (sent.seq >= next && !sent.open.answered) {
+                fillGap(next, sent.seq);
+                write(sent, true);
+                next = sent.seq + 1;
+            }
+        }
+        fillGap(next, nextOut);
+        // The gap fills have taken the place of these.
+        syncs.keySet().forEach(this::testRequest);
+        if (askedForGap) {
+            send(begin(FIX44MsgTypes.ResendRequest, nextOut++)
+                    .put(FIX44Tags.BeginSeqNo, nextIn)
+                    .put(FIX44Tags.EndSeqNo, 0L));
+        }
+    }
+
+    private void fillGap(long from, long to) {
+        if (from < to) {
+            begin(FIX44MsgTypes.SequenceReset, from).put(FIX44Tags.PossDupFlag, 'Y');
+            send(wire.put(FIX44Tags.GapFillFlag, 'Y').put(FIX44Tags.NewSeqNo, to));
+        }
+    }
+
+    private void write(Sent sent, boolean again) {
+        Request request = sent.open.request;
+        Markets markets = entrance.markets;
+        char type = switch (request.action) {
+            case NEW -> FIX44MsgTypes.NewOrderSingle;
+            case CANCEL -> FIX44MsgTypes.OrderCancelRequest;
+            case REPLACE -> FIX44MsgTypes.OrderCancelReplaceRequest;
+            default -> throw new IllegalArgumentException("the FIX client does not send " + request.action);
+        };
+        begin(type, sent.seq);
+        if (again) {
+            wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
+        }
+        wire.put(FIX44Tags.Account, request.account).put(FIX44Tags.ClOrdID, request.clientOrderId);
+        wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.millis);
+        if (request.action == Action.NEW) {
+            wire.put(FIX44Tags.Side, request.side == Side.BUY ? '1' : '2')
+                    .put(FIX44Tags.TimeInForce, "1341".charAt(request.tif.ordinal()));
+        } else {
+            wire.put(FIX44Tags.OrigClOrdID, request.target);
+        }
+        if (request.action != Action.CANCEL) {
+            wire.put(FIX44Tags.OrderQty, request.quantity, markets.lotSize(request.pair))
+                    .put(FIX44Tags.OrdType, request.market ? '1' : '2');
+        }
+        if (request.price != 0) {
+            wire.put(FIX44Tags.Price, request.price, markets.tickSize(request.pair));
+        }
+        if (request.maxSpend != 0) {
+            wire.put(
+                    FIX44Tags.CashOrderQty,
+                    request.maxSpend,
+                    markets.unitSize(markets.pair(request.pair).quote()));
+        }
+        send(request.tif == TimeInForce.POST_ONLY ? wire.put(FIX44Tags.ExecInst, '6') : wire);
+    }
+
+    private void testRequest(String id) {
+        send(begin(FIX44MsgTypes.TestRequest, nextOut++).put(FIX44Tags.TestReqID, id));
+    }
+
+    private Wire begin(char type, long seq) {
+        return wire.begin(name, Kestrel.TRADING_COMP_ID, String.valueOf(type), seq, System.currentTimeMillis());
+    }
+
+    private void send(Wire message) {
+        if (batch == null) {
+            batch = requireNonNull(channel).alloc().ioBuffer(4096);
+            seat.endOfTurn().execute(this::flush);
+        }
+        message.end(batch);
+        if (batch.readableBytes() >= BYTES_PER_WRITE) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        if (batch != null && channel != null) {
+            var _ = channel.writeAndFlush(batch);
+        } else if (batch != null) {
+            batch.release();
+        }
+        batch = null;
+    }
+
+    private final class Handler extends ChannelInboundHandlerAdapter {
+        private final Framer framer = new Framer();
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            var _ = context.executor().submit(() -> {
+                if (context.channel().equals(channel)) {
+                    logOn();
+                }
+            });
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            framer.add((ByteBuf) bytes);
+            ((ByteBuf) bytes).release();
+            heardNanos = System.nanoTime();
+            probing = false;
+            try {
+                for (ByteBuffer frame; context.channel().equals(channel) && (frame = framer.next()) != null; ) {
+                    onMessage(requireNonNull(wire.parse(frame), "the gateway sent a garbled message"));
+                }
+            } catch (RuntimeException e) {
+                seat.fail(e);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            state = cause.toString();
+            var _ = context.close();
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package kestrel.bench.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import kestrel.client.Event;
+import kestrel.client.Markets;
+import kestrel.client.Report;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Removal;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one FIX session's messages as the reports of the binary protocol, for the checker. Its ClOrdIDs must be numbers. */
+public final class FixReports {
+    private final Markets markets;
+    private final Consumer<Report> listener;
+    private final Report report = new Report();
+    private IntFunction<@Nullable CharSequence> message = _ -> null;
+    private long account;
+    private int pair;
+    private long pairSeq;
+    /** The id of a replace that is applied once its order has come to rest or ended. */
+    private long replace;
+
+    private long replacedOrder;
+
+    public FixReports(Markets markets, Consumer<Report> listener) {
+        this.markets = markets;
+        this.listener = listener;
+    }
+
+    /** Takes an ExecutionReport or an OrderCancelReject, as a function from tag to value. */
+    public void read(char type, IntFunction<@Nullable CharSequence> fields) {
+        message = fields;
+        account = number(FIX44Tags.Account);
+        if (type == FIX44MsgTypes.OrderCancelReject) {
+            readCancelReject();
+            return;
+        }
+        pair = markets.pair(get(FIX44Tags.Symbol).toString()).id();
+        char execType = get(FIX44Tags.ExecType).charAt(0);
+        if (execType == '8') {
+            deny(number(FIX44Tags.ClOrdID));
+            return;
+        }
+        CharSequence execId = get(FIX44Tags.ExecID);
+        int seqAt = indexOf('.', execId, 0) + 1;
+        pairSeq = Long.parseLong(execId, seqAt, indexOf('.', execId, seqAt), 10);
+        long order = number(FIX44Tags.OrderID);
+        Side side = get(FIX44Tags.Side).charAt(0) == '1' ? Side.BUY : Side.SELL;
+        boolean amended = fields.apply(FIX44Tags.OrigClOrdID) != null;
+        if (execType == '0' || amended) {
+            accept(markets.pair(pair).paidAsset(side));
+        }
+        if (amended) {
+            replace = number(FIX44Tags.ClOrdID);
+            replacedOrder = order;
+        }
+        boolean maker = execType == 'F' && fill(order, side);
+        char status = get(FIX44Tags.OrdStatus).charAt(0);
+        if (fields.apply(FIX44Tags.WorkingIndicator) != null) {
+            Report resting = event(Event.RESTING, order, side);
+            resting.price = markets.ticks(pair, get(FIX44Tags.Price));
+            resting.quantity = markets.lots(pair, get(FIX44Tags.LeavesQty));
+            listener.accept(resting);
+        } else if (status == '2' || status == '4' || status == 'C') {
+            end(order, side, status);
+        } else {
+            return;
+        }
+        if (replace != 0 && order == replacedOrder && !maker) {
+            done(replace, null, Outcome.APPLIED);
+            replace = 0;
+        }
+    }
+
+    /** Takes a BusinessMessageReject, which has neither the request's account nor its pair. */
+    void readDenialOf(Request request, IntFunction<@Nullable CharSequence> fields) {
+        message = fields;
+        account = request.account;
+        pair = request.pair;
+        deny(request.clientOrderId);
+    }
+
+    private boolean fill(long order, Side side) {
+        Report fill = event(Event.FILL, order, side);
+        fill.price = markets.ticks(pair, get(FIX44Tags.LastPx));
+        fill.quantity = markets.lots(pair, get(FIX44Tags.LastQty));
+        fill.tradeSeq = number(FIX44Tags.SecondaryExecID);
+        fill.fee = units(
+                markets.pair(pair).receivedAsset(side),
+                get(FIX44Tags.Commission).toString());
+        fill.maker = get(FIX44Tags.LastLiquidityInd).charAt(0) == '1';
+        boolean maker = fill.maker;
+        listener.accept(fill);
+        return maker;
+    }
+
+    private void end(long order, Side side, char status) {
+        String word = status == '2' ? "FILLED" : word();
+        Report done = event(Event.DONE, order, side);
+        boolean removed = word.equals("MASS_CANCEL") || word.equals("DISCONNECT") || word.equals("OPERATOR");
+        done.removal = removed ? Removal.valueOf(word) : word.equals("EXPIRY") ? Removal.EXPIRY : null;
+        done.outcome = done.removal != null ? done.removal.outcome() : Outcome.valueOf(word);
+        listener.accept(done);
+    }
+
+    private void readCancelReject() {
+        pair = markets.pair(detail("symbol=")).id();
+        if (detail("pair_seq=").isEmpty()) {
+            deny(number(FIX44Tags.ClOrdID));
+            return;
+        }
+        pairSeq = Long.parseLong(detail("pair_seq="));
+        accept(detail("asset=").isEmpty() ? 0 : markets.asset(detail("asset=")).id());
+        done(number(FIX44Tags.ClOrdID), null, Outcome.valueOf(word()));
+    }
+
+    private void accept(int lockedAsset) {
+        Report accepted = answer(Event.ACCEPTED, number(FIX44Tags.ClOrdID));
+        accepted.locked = units(lockedAsset, detail("locked="));
+        listener.accept(accepted);
+    }
+
+    private void deny(long id) {
+        Reason reason = Reason.valueOf(word());
+        Report denial = answer(reason.retryable() ? Event.REFUSED : Event.REJECTED, id);
+        denial.reason = reason;
+        listener.accept(denial);
+    }
+
+    private void done(long id, @Nullable Side side, Outcome outcome) {
+        Report done = event(Event.DONE, id, side);
+        done.outcome = outcome;
+        listener.accept(done);
+    }
+
+    private Report answer(Event event, long id) {
+        Report answer = event(event, id, null);
+        answer.pairSeq = 0;
+        return answer;
+    }
+
+    private Report event(Event event, long id, @Nullable Side side) {
+        report.start(event, account, id, pair);
+        report.pairSeq = pairSeq;
+        report.side = side;
+        return report;
+    }
+
+    private long units(int asset, String amount) {
+        return amount.isEmpty() || amount.equals("0") ? 0 : markets.units(asset, amount);
+    }
+
+    /** The first word of Text, as a constant's name. */
+    private String word() {
+        return detail("").toUpperCase(Locale.ROOT);
+    }
+
+    private String detail(String name) {
+        String text = get(FIX44Tags.Text).toString();
+        int start = text.indexOf(name);
+        int end = text.indexOf(' ', start);
+        return start < 0 ? "" : text.substring(start + name.length(), end < 0 ? text.length() : end);
+    }
+
+    private static int indexOf(char wanted, CharSequence text, int from) {
+        int at = from;
+        while (text.charAt(at) != wanted) {
+            at++;
+        }
+        return at;
+    }
+
+    private long number(int tag) {
+        CharSequence text = get(tag);
+        return Long.parseLong(text, 0, text.length(), 10);
+    }
+
+    private CharSequence get(int tag) {
+        return requireNonNull(message.apply(tag), () -> "a report lacks tag " + tag);
+    }
+}

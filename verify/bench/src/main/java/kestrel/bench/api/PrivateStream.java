@@ -1,0 +1,274 @@
+package kestrel.bench.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import kestrel.client.Report;
+import kestrel.client.TextBuffer;
+import kestrel.pipeline.spec.Endpoints;
+import kestrel.platform.Address;
+import kestrel.protocol.client.Accounts;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+
+/** Keeps a WebSocket open to some gateway, resuming from the last cursor under one session name. */
+final class PrivateStream {
+    interface Owner {
+        /** A new connection is ready, and the earlier ones are fenced. */
+        void onReady();
+
+        void onReport(Report report);
+
+        boolean awaitsResults();
+    }
+
+    private record Call(String message, CompletableFuture<JsonNode> reply) {}
+
+    private static final long WATCH_MILLIS = 50;
+    private static final long REDIAL_MILLIS = 10;
+    /** In watches, so that a pause of this process is not blamed on the gateway. */
+    private static final int BUSY_PING_WATCHES = 2;
+
+    private static final int IDLE_PING_WATCHES = 100;
+    private static final int PONG_WATCHES = 8;
+    private static final int HANDSHAKE_WATCHES = 100;
+    private static final int HANDSHAKE_BYTES = 1 << 16;
+
+    final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
+    private final ApiEndpoints entrance;
+    private final ClientContext seat;
+    private final JsonCodec wording;
+    private final Owner owner;
+    private final List<Address> gateways;
+    private final String session = UUID.randomUUID().toString();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private @Nullable Line line;
+    private int gateway;
+    private final StringBuilder cursor = new StringBuilder();
+    private byte[] received = {};
+    private String problem = "no gateway has answered yet";
+    private long lastCallId;
+    private long connections;
+    private boolean stopped;
+
+    PrivateStream(ApiEndpoints entrance, ClientContext seat, JsonCodec wording, Owner owner) {
+        this.entrance = entrance;
+        this.seat = seat;
+        this.wording = wording;
+        this.owner = owner;
+        gateways = entrance.addresses(Endpoints::http);
+        gateway = seat.number() % gateways.size();
+        seat.loop().post(this::dial);
+        var _ = seat.loop()
+                .netty()
+                .scheduleWithFixedDelay(this::watch, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    boolean isReady() {
+        return line != null && line.ready;
+    }
+
+    Address address() {
+        return gateways.get(gateway);
+    }
+
+    long reconnects() {
+        return Math.max(0, connections - 1);
+    }
+
+    String describe() {
+        return isReady() ? "connected to " + address() : problem;
+    }
+
+    /** Does nothing between connections. */
+    void send(TextBuffer message) {
+        if (line != null && line.ready) {
+            ByteBuf bytes = line.channel.alloc().directBuffer(message.size());
+            var _ = line.channel.writeAndFlush(
+                    new TextWebSocketFrame(bytes.writeBytes(message.array(), 0, message.size())));
+        }
+    }
+
+    /** Sends an operation, on each connection until it has a reply. */
+    CompletableFuture<JsonNode> call(String fields) {
+        Call call = new Call("{\"id\":" + ++lastCallId + "," + fields + "}", new CompletableFuture<>());
+        calls.put(lastCallId, call);
+        send(call);
+        return call.reply;
+    }
+
+    void stop() {
+        stopped = true;
+        if (line != null) {
+            line.moveOn();
+        }
+    }
+
+    private void send(Call call) {
+        send(new TextBuffer(call.message.length()).ascii(call.message));
+    }
+
+    private void dial() {
+        if (!stopped) {
+            line = new Line();
+        }
+    }
+
+    private void watch() {
+        if (line != null) {
+            line.watch();
+        }
+    }
+
+    private final class Line extends SimpleChannelInboundHandler<WebSocketFrame> {
+        final Channel channel;
+        boolean ready;
+        private boolean upgraded;
+        private int quietWatches;
+        private int unansweredWatches;
+
+        Line() {
+            Accounts.Slice slice = seat.accounts();
+            String query = "?session=" + session + "&accounts=" + slice.first() + "-" + slice.last()
+                    + (cursor.isEmpty() ? "" : "&cursor=" + cursor);
+            var config = WebSocketClientProtocolConfig.newBuilder()
+                    .webSocketUri("ws://gateway/v1/stream" + query)
+                    .customHeaders(
+                            new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, entrance.authorization()))
+                    .maxFramePayloadLength(Integer.MAX_VALUE)
+                    .dropPongFrames(false)
+                    .withUTF8Validator(false)
+                    .build();
+            channel = entrance.dial(
+                            seat,
+                            address(),
+                            new HttpClientCodec(),
+                            new HttpObjectAggregator(HANDSHAKE_BYTES),
+                            new WebSocketClientProtocolHandler(config),
+                            this)
+                    .channel();
+            var _ = channel.closeFuture().addListener(_ -> seat.loop().post(this::moveOn));
+        }
+
+        void watch() {
+            int patience = owner.awaitsResults() || !calls.isEmpty() ? BUSY_PING_WATCHES : IDLE_PING_WATCHES;
+            if (unansweredWatches > 0 || !upgraded) {
+                if (++unansweredWatches > (upgraded ? PONG_WATCHES : HANDSHAKE_WATCHES)) {
+                    problem = address() + " is silent";
+                    moveOn();
+                }
+            } else if (++quietWatches > patience) {
+                unansweredWatches = 1;
+                var _ = channel.writeAndFlush(new PingWebSocketFrame());
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+            upgraded = true;
+            quietWatches = 0;
+            unansweredWatches = 0;
+            try {
+                if (line == this && !stopped && frame instanceof TextWebSocketFrame) {
+                    onMessage(frame.content());
+                }
+            } catch (RuntimeException e) {
+                seat.fail(e);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            problem = address() + ": " + cause;
+            var _ = channel.close();
+        }
+
+        private void moveOn() {
+            if (line == this) {
+                line = null;
+                channel.unsafe().close(channel.voidPromise());
+                gateway = (gateway + 1) % gateways.size();
+                var _ = seat.loop()
+                        .netty()
+                        .schedule(PrivateStream.this::dial, ready ? 0 : REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        private void onMessage(ByteBuf message) {
+            String type = "";
+            int length = message.readableBytes();
+            received = received.length < length ? new byte[2 * length] : received;
+            message.readBytes(received, 0, length);
+            try (JsonParser in = JsonCodec.JSON.createParser(received, 0, length)) {
+                in.nextToken();
+                for (String name = in.nextName(); name != null; name = in.nextName()) {
+                    in.nextToken();
+                    switch (name) {
+                        case "type" -> type = in.getString();
+                        case "cursor" ->
+                            cursor.delete(0, cursor.length())
+                                    .append(in.getStringCharacters(), in.getStringOffset(), in.getStringLength());
+                        case "reports" -> readReports(in);
+                        default -> in.skipChildren();
+                    }
+                }
+            }
+            switch (type) {
+                case "reports" -> {}
+                case "ready" -> onReady();
+                default -> onAnswer(type, JsonCodec.JSON.readTree(received, 0, length));
+            }
+        }
+
+        private void readReports(JsonParser in) {
+            while (in.nextToken() == JsonToken.START_OBJECT) {
+                Report report = wording.read(in);
+                // A stream takes whole ranges, and a sender may have only one partition's accounts in its own.
+                if (seat.accounts().contains(report.account)) {
+                    owner.onReport(report);
+                }
+            }
+        }
+
+        private void onReady() {
+            ready = true;
+            connections++;
+            calls.values().forEach(PrivateStream.this::send);
+            owner.onReady();
+            whenReady.complete(true);
+        }
+
+        private void onAnswer(String type, JsonNode message) {
+            int status = message.path("status").asInt(0);
+            Call call = calls.get(message.path("id").asLong(0));
+            if (call != null && type.equals("reply")) {
+                calls.remove(message.required("id").asLong());
+                call.reply.complete(message);
+            } else if (status != 408 && status != 429 && status != 503 && status != 504) {
+                throw new IllegalStateException(address() + " says " + message);
+            } else if (call != null) {
+                send(call);
+            } else {
+                problem = address() + ": " + message;
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package kestrel.bench.api;
+
+import java.util.concurrent.CompletableFuture;
+import kestrel.protocol.Request;
+
+/** What the clients of HTTP and WebSocket share: results come over the private stream. */
+abstract class StreamClient implements ApiClient, PrivateStream.Owner {
+    final ClientContext seat;
+    final JsonCodec wording;
+    final OpenRequests requests;
+    final PrivateStream stream;
+
+    StreamClient(ApiEndpoints entrance, ClientContext seat) {
+        this.seat = seat;
+        wording = new JsonCodec(entrance.markets);
+        requests = new OpenRequests(seat.listener(), this::onAnswered);
+        stream = new PrivateStream(entrance, seat, wording, this);
+    }
+
+    abstract void onOffered(OpenRequests.Open request);
+
+    abstract void onAnswered(OpenRequests.Open request);
+
+    @Override
+    public boolean offer(Request request, long tag) {
+        OpenRequests.Open added = requests.add(request, tag);
+        if (added != null) {
+            onOffered(added);
+        }
+        return added != null;
+    }
+
+    @Override
+    public CompletableFuture<?> whenReady() {
+        return stream.whenReady;
+    }
+
+    @Override
+    public CompletableFuture<?> sync() {
+        return stream.call("\"op\":\"sync\"");
+    }
+
+    @Override
+    public boolean awaitsResults() {
+        return !requests.isEmpty();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !stream.isReady() || awaitsResults();
+    }
+
+    @Override
+    public long reconnects() {
+        return stream.reconnects();
+    }
+
+    @Override
+    public String describe() {
+        return stream.describe();
+    }
+
+    @Override
+    public void endSession() {
+        stream.stop();
+    }
+}

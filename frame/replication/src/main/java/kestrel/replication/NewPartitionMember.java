@@ -33,14 +33,6 @@ final class NewPartitionMember {
     /** A snapshot is quicker than a copy of this much, as for the log of a split that was called off long ago. */
     private static final long FAR_BEHIND_BYTES = 1L << 30;
 
-    enum Outcome {
-        WAITS,
-        /** It joins as any member does that has restarted. */
-        RECOVERS,
-        /** It has run since before its partition could vote or commit, so it has nothing to recover. */
-        FOUNDS
-    }
-
     private final Group group;
     private final Leaders leaders;
     private final Store<?> store;
@@ -85,18 +77,18 @@ final class NewPartitionMember {
         ready = false;
     }
 
-    Outcome step(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
-        Outcome outcome = advance(log, state);
-        if (outcome != Outcome.WAITS) {
+    Formation step(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
+        Formation outcome = advance(log, state);
+        if (outcome != Formation.WAITS) {
             close();
         }
         return outcome;
     }
 
-    private Outcome advance(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
+    private Formation advance(@Nullable ReplicatedLog log, @Nullable AppliedState state) {
         Venue venue = leaders.venue();
         if (log != null && Stamp.partition(log.lastStamp()) == group.partition) {
-            return Outcome.RECOVERS;
+            return Formation.RECOVERS;
         }
         if (venue != null && venue.listing().partitions() > group.partition) {
             return recover(log);
@@ -107,7 +99,7 @@ final class NewPartitionMember {
             close();
         }
         if (split == null || (log == null && !store.needsSnapshot())) {
-            return Outcome.WAITS;
+            return Formation.WAITS;
         }
         if (log == null || log.log.end() == 0 || Stamp.partition(log.lastStamp()) != split.from()) {
             return startAfresh(split, log, 0);
@@ -115,7 +107,7 @@ final class NewPartitionMember {
         forgetBeforeSnapshot(log.log);
         log.commitAll();
         if (state == null) {
-            return Outcome.WAITS;
+            return Formation.WAITS;
         }
         boolean applied = state.position() == log.log.end();
         if (learner == null && applied) {
@@ -126,21 +118,21 @@ final class NewPartitionMember {
             learnerOf = split.version();
             learner = new Learner(group.host.upstreams(), ServiceNames.funds(split.from()), donors(split), log);
         }
-        return learner == null ? Outcome.WAITS : learn(learner, split, log, state);
+        return learner == null ? Formation.WAITS : learn(learner, split, log, state);
     }
 
     /** A try that was called off may have left a copy of another donor here, whose terms and length would pass for this partition's. */
-    private Outcome recover(@Nullable ReplicatedLog log) {
+    private Formation recover(@Nullable ReplicatedLog log) {
         close();
         unwanted = false;
         if (log == null) {
-            return store.needsSnapshot() ? Outcome.RECOVERS : Outcome.WAITS;
+            return store.needsSnapshot() ? Formation.RECOVERS : Formation.WAITS;
         }
         if (log.log.end() == 0 || belongsTo(group.partition, leaders.venue(), log.lastStamp(), log.log.end())) {
-            return Outcome.RECOVERS;
+            return Formation.RECOVERS;
         }
         store.replaceWith(_ -> true);
-        return Outcome.WAITS;
+        return Formation.WAITS;
     }
 
     /** Whether an entry with that stamp and end may be in a partition's log: it is its own, or its donor's from up to the fork. */
@@ -158,12 +150,12 @@ final class NewPartitionMember {
                                 || end <= split.start().position()));
     }
 
-    private Outcome learn(Learner from, Split split, ReplicatedLog log, AppliedState state) {
+    private Formation learn(Learner from, Split split, ReplicatedLog log, AppliedState state) {
         boolean copying = split.stage() == Split.Stage.COPYING;
         if (from.lacksNext() || from.isDiverged() || (copying && from.bytesBehind() > FAR_BEHIND_BYTES)) {
             // Another member of the other partition may still have the entries, and nobody else may.
             boolean hopeless = copying || steps.knowsStart();
-            return hopeless ? startAfresh(split, log, from.isDiverged() ? 0 : log.log.end()) : Outcome.WAITS;
+            return hopeless ? startAfresh(split, log, from.isDiverged() ? 0 : log.log.end()) : Formation.WAITS;
         }
         from.copy(state.position(), this::isFork);
         Invariant.check(
@@ -176,7 +168,7 @@ final class NewPartitionMember {
             // From the fork on no snapshot can stand in for the entries, and the archive may be switched off.
             from.pin(ServiceNames.twin(store.service(), group.name(group.self)), store.settled());
         }
-        return isAtFork(log, state) ? begin(split, log, state) : Outcome.WAITS;
+        return isAtFork(log, state) ? begin(split, log, state) : Formation.WAITS;
     }
 
     /** An earlier split of the same partition may lie between the snapshot and this one. */
@@ -185,7 +177,7 @@ final class NewPartitionMember {
     }
 
     /** Once the accounts are divided, a snapshot of the other partition may be from after the fork. */
-    private Outcome startAfresh(Split split, @Nullable ReplicatedLog log, long afterPosition) {
+    private Formation startAfresh(Split split, @Nullable ReplicatedLog log, long afterPosition) {
         ready = false;
         if (split.stage() != Split.Stage.COPYING) {
             return recover(log);
@@ -198,7 +190,7 @@ final class NewPartitionMember {
                         .toList(),
                 ServiceNames.funds(split.from()),
                 header -> isOfDonor(header, split) && header.output().position() > afterPosition);
-        return Outcome.WAITS;
+        return Formation.WAITS;
     }
 
     /** A member announces the fork on a link before it can offer a later snapshot there. */
@@ -229,7 +221,7 @@ final class NewPartitionMember {
         return new Decoder().wrap(new BatchWriter(0).finish(Membership.ALL.epoch(Membership.term(forkEpoch) + 1), 0));
     }
 
-    private Outcome begin(Split split, ReplicatedLog log, AppliedState state) {
+    private Formation begin(Split split, ReplicatedLog log, AppliedState state) {
         steps.keepStart(new Origin(group.partition, log.log.end(), log.log.endChain()));
         log.append(
                 Split.firstStamp(log.lastStamp(), group.partition, state.handover() == null),
@@ -238,6 +230,6 @@ final class NewPartitionMember {
         log.log.flush();
         group.reached(RarePath.LOG_FORKED);
         group.note("has the fork of partition " + split.from() + ", and goes on by itself from " + log.log.end());
-        return split.witnesses().contains(steps.life()) ? Outcome.FOUNDS : Outcome.RECOVERS;
+        return split.witnesses().contains(steps.life()) ? Formation.FOUNDS : Formation.RECOVERS;
     }
 }

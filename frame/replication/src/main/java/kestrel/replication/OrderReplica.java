@@ -18,7 +18,6 @@ import kestrel.pipeline.spec.Wiring;
 import kestrel.platform.Agent;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
-import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.PinKeeper;
@@ -27,57 +26,46 @@ import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /** One member of the order log, which gives the lanes the batches of several partitions as one committed input. */
-public final class OrderReplica extends Replica {
+public final class OrderReplica extends Replica<Orderer> {
     private final Map<Integer, Orderer.Asker> askers = new TreeMap<>();
     private final PinKeeper pins;
-    /** Null once the member takes part in its group. */
-    private @Nullable OrderFounding founding;
+    private final OrderFounding founding;
 
-    private @Nullable Orderer orderer;
     private @Nullable Wiring wiring;
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
 
     public OrderReplica(
-            Host host, Leaders leaders, Condition condition, SupersededGuard fence, SiteSpec site, Archive archive) {
-        super(host, leaders, condition, fence, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
+            Host host, Leaders leaders, Condition condition, SupersededGuard guard, SiteSpec site, Archive archive) {
+        super(host, leaders, condition, guard, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
         founding = new OrderFounding(group, leaders);
         pins = new PinKeeper(group, () -> archiveScope = null);
         host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {
             int partition = message.count();
             Orderer.Asker asker = new Orderer.Asker(from, message.varint(), Cursor.read(message));
             askers.merge(partition, asker, (known, _) -> known.term() > asker.term() ? known : asker);
-            if (orderer != null) {
+            if (role() instanceof MemberRole.Leader(var _, Orderer orderer)) {
                 orderer.sendReceipt(asker);
             }
         });
     }
 
     @Override
-    public boolean leads() {
-        return orderer != null;
+    @Nullable
+    Orderer takeOver(Mandate mandate) {
+        return wiring == null
+                ? null
+                : new Orderer(group, mandate, wiring, askers, new OverdueBatches(leaders, healing.detector));
     }
 
     @Override
-    boolean lead(Leader leader, ReplicatedLog led, long nowNanos) {
-        AppliedState applied = orderer == null ? stateToLeadFrom(led) : null;
-        if (applied != null && wiring != null) {
-            orderer = new Orderer(group, leader, led, applied, wiring, askers, new OverdueBatches(leaders, triage));
-        }
-        return orderer != null && orderer.step(nowNanos);
+    boolean lead(Orderer orderer, long nowNanos) {
+        return orderer.step(nowNanos);
     }
 
     @Override
-    long workAsLeader(long nowNanos) {
+    long workAsLeader(Orderer orderer, long nowNanos) {
         return Agent.IDLE;
-    }
-
-    @Override
-    void stopLeading() {
-        if (orderer != null) {
-            orderer.close();
-            orderer = null;
-        }
     }
 
     @Override
@@ -94,14 +82,14 @@ public final class OrderReplica extends Replica {
         if (archiveScope == null) {
             archiveScope = pins.addTo(new ArchiveScope(0, venue.placement().orderBackupEnds()), venue.placement());
         }
-        if (orderer != null) {
-            orderer.tick(wiring, haveLanesMoved());
+        if (role() instanceof MemberRole.Leader(Mandate mandate, Orderer orderer)) {
+            orderer.tick(wiring, haveLanesMoved(mandate.log()));
         }
     }
 
     /** A twin lets go of the start of this log only once the snapshot that it would fall back on is past every handover. */
-    private boolean haveLanesMoved() {
-        return Objects.requireNonNull(log).log.start() > 0
+    private boolean haveLanesMoved(ReplicatedLog led) {
+        return led.log.start() > 0
                 || Objects.requireNonNull(consumers).stream()
                         .allMatch(twin -> group.host.pin(store.service(), twin) > Cursor.FORK.position());
     }
@@ -119,7 +107,7 @@ public final class OrderReplica extends Replica {
     }
 
     @Override
-    void causeEntryAfter(long stamp) {
+    void causeEntryAfter(Orderer orderer, long stamp) {
         Link first = leaders.leader(0);
         if (first != null) {
             first.begin(MessageType.DEMAND).i64(stamp);
@@ -134,23 +122,11 @@ public final class OrderReplica extends Replica {
     }
 
     @Override
-    boolean isFormed() {
-        return founding == null;
-    }
-
-    @Override
-    boolean tryToJoin() {
-        if (log == null
-                ? !store.needsSnapshot()
-                : !Objects.requireNonNull(founding)
-                        .step(log, group.host.platform().nanos())) {
-            return false;
-        }
-        founding = null;
-        if (log != null) {
-            consensus.open(log);
-        }
-        return true;
+    Formation form() {
+        boolean mayJoin = log == null
+                ? store.needsSnapshot()
+                : founding.step(log, group.host.platform().nanos());
+        return mayJoin ? Formation.RECOVERS : Formation.WAITS;
     }
 
     @Override

@@ -44,4 +44,9 @@ final class OrderWatch {
             leader.send();
         }
     }
+
+    /** Whether the lanes are sure to get the batch with this stamp, of any partition, whichever partitions fail. */
+    boolean isOrdered(AppliedState state, long batchStamp) {
+        return state.handover() == null || receipt().covers(batchStamp);
+    }
 }

@@ -28,7 +28,7 @@ import kestrel.state.Invariant;
  * The order log's leader for one term. It appends an entry for each committed batch of each partition, with a copy of its slices.
  * An entry keeps its batch's stamp unless that would go back, and always keeps the partition in it. See journal/partitions.md.
  */
-final class Orderer {
+final class Orderer implements LogAuthor {
     private static final int BYTES_PER_TURN = 256 * 1024;
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
     /** Each entry of stranded accounts has every shard search its books. */
@@ -86,20 +86,13 @@ final class Orderer {
     private long awakeNanos;
 
     /** @param askers by partition. The caller keeps it up to date */
-    Orderer(
-            Group group,
-            Leader leader,
-            ReplicatedLog log,
-            AppliedState state,
-            Wiring wiring,
-            Map<Integer, Asker> askers,
-            OverdueBatches silences) {
+    Orderer(Group group, Mandate mandate, Wiring wiring, Map<Integer, Asker> askers, OverdueBatches silences) {
         this.silences = silences;
         steppedAt = group.host.platform().nanos();
         this.group = group;
-        this.leader = leader;
-        this.log = log;
-        this.state = state;
+        leader = mandate.leader();
+        log = mandate.log();
+        state = mandate.state();
         this.wiring = wiring;
         this.askers = askers;
         machine = (OrderMachine) state.machine;
@@ -164,7 +157,8 @@ final class Orderer {
         to.link.send();
     }
 
-    void close() {
+    @Override
+    public void close() {
         sources.forEach(Upstream::close);
     }
 

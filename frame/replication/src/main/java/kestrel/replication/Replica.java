@@ -14,6 +14,7 @@ import kestrel.pipeline.Store;
 import kestrel.pipeline.health.Condition;
 import kestrel.pipeline.health.Health;
 import kestrel.pipeline.mesh.Leaders;
+import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.pipeline.spec.ServiceNames;
@@ -28,9 +29,13 @@ import kestrel.protocol.Encoder;
 import kestrel.protocol.Origin;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Venue;
+import kestrel.replication.MemberRole.Follower;
+import kestrel.replication.MemberRole.Forming;
+import kestrel.replication.MemberRole.Leader;
+import kestrel.replication.MemberRole.Learner;
+import kestrel.replication.MemberRole.Standby;
 import kestrel.replication.consensus.Consensus;
 import kestrel.replication.consensus.Group;
-import kestrel.replication.consensus.Leader;
 import kestrel.replication.consensus.Membership;
 import kestrel.replication.consensus.ReplicatedLog;
 import kestrel.replication.site.SiteLease;
@@ -38,20 +43,29 @@ import kestrel.replication.site.SitePlanner;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.site.SiteStatus;
 import kestrel.replication.site.StandbyMember;
-import kestrel.replication.watch.ClusterHealth;
-import kestrel.replication.watch.DeathWatch;
-import kestrel.replication.watch.FailureDetector;
-import kestrel.replication.watch.MemberReplacement;
 import kestrel.replication.watch.SupersededGuard;
+import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the three members of a replicated log: the frame's {@link Store} under consensus, with the hand-over, the fence and the
- * watch for degraded machines. A subclass says what the leader appends.
+ * One of the three members of a replicated log: the frame's {@link Store} under {@link Consensus}, in one {@link MemberRole} at a
+ * time. A subclass says how its group is formed, and what its leader appends.
+ *
+ * <p>Invariants, which {@link #checkInvariants} checks in every turn:
+ *
+ * <ul>
+ *   <li>A learner has not been elected.
+ *   <li>The state holds no entry that the log lacks.
+ *   <li>A leader is the elected member of its term, and has the log and the state with which it took over.
+ *   <li>A leader's state holds its whole log.
+ * </ul>
+ *
+ * @param <A> what writes a leader's entries
  */
-public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> {
+public abstract sealed class Replica<A extends LogAuthor> implements Source, Store.Owner<ReplicatedMachine>
+        permits FundsReplica, OrderReplica {
     private static final int SPARE_SEGMENTS = 4;
     private static final long LIVE_WITHIN_BYTES = 256 * 1024;
     private static final long SERVES_WITHIN_BYTES = 4 << 20;
@@ -63,54 +77,46 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     final Leaders leaders;
     final Store<ReplicatedMachine> store;
     final Consensus consensus;
-    private final Condition condition;
-    private final SupersededGuard fence;
     final SiteSpec site;
     final SiteLease lease;
     final SitePlanner sitePlanner;
-    private final Function<Memory, ReplicatedMachine> machines;
-    final ClusterHealth census;
     final Announcer announcer;
-    final FailureDetector triage;
-    private final MemberReplacement replacement;
-    private final DeathWatch deathWatch;
+    final Healing healing;
     final Relocations relocations;
+    private final SupersededGuard guard;
+    private final Function<Memory, ReplicatedMachine> machines;
     private final LogPlayer player;
     private final RecentDirectories directories = new RecentDirectories();
 
+    /** Null until the store has opened it, and while it is being replaced. */
     @Nullable
     ReplicatedLog log;
     /** Null while it is being loaded. */
     @Nullable
     AppliedState state;
 
-    /** Null unless its site is a standby that has not been promoted. */
-    @Nullable
-    StandbyMember standby;
-
-    private long movesAsStandby;
-
-    private boolean leaving;
-    /** Whether the fence and the site's lease let the member take part in this turn. */
+    /** Whether the guard and the site's lease let the member take part in this turn. */
     boolean admitted;
+
+    private MemberRole<A> role;
+    private long movesAsStandby;
+    private boolean leaving;
 
     Replica(
             Host host,
             Leaders leaders,
             Condition condition,
-            SupersededGuard fence,
+            SupersededGuard guard,
             SiteSpec site,
             int partition,
             Function<Memory, ReplicatedMachine> machines,
             Archive archive) {
         this.leaders = leaders;
-        this.condition = condition;
-        this.fence = fence;
+        this.guard = guard;
         this.site = site;
         this.machines = machines;
         group = new Group(host, partition);
         relocations = new Relocations(host, leaders);
-        census = new ClusterHealth(host, leaders);
         announcer = new Announcer(host.mesh(), leaders);
 
         Tuning tuning = host.tuning();
@@ -122,48 +128,51 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         consensus = new Consensus(group, store, this::stopLeading, this::couldServe, this::venueMicros);
         consensus.skipToTerm(site.firstTerm());
         lease = new SiteLease(group, site);
-        triage = new FailureDetector(group, leaders, consensus, condition);
-        sitePlanner = new SitePlanner(group, lease, triage::lacksGroup);
+        healing = new Healing(group, leaders, consensus, condition, announcer);
+        sitePlanner = new SitePlanner(group, lease, healing.detector::lacksGroup);
         boolean isCopied =
                 site.standby() != null && site.standby().followed().groups().contains(partition);
-        standby = isCopied ? new StandbyMember(group, site, store, census, new StandbyFrame(this)) : null;
-        host.mesh()
-                .onCall(
-                        MessageType.ASK_STANDBY_HAS,
-                        (_, answer) -> answer.accept(
-                                lease.standbyHas(stampBeforeStandby()).write()));
-        host.mesh().onCall(MessageType.ASK_COMMIT, (_, answer) -> {
-            if (!leads() || log == null) {
-                answer.accept(new Encoder(0));
+        role = isCopied
+                ? new Standby<>(new StandbyMember(group, site, store, healing.health, new StandbyFrame(this)))
+                : firstLiveRole();
+        player = new LogPlayer(store, group.offloadThread, () -> state);
+        host.add(store.service(), this);
+        serve(host.mesh());
+    }
+
+    private void serve(Mesh mesh) {
+        mesh.onCall(
+                MessageType.ASK_STANDBY_HAS,
+                (_, answer) ->
+                        answer.accept(lease.standbyHas(stampBeforeStandby()).write()));
+        mesh.onCall(MessageType.ASK_COMMIT, (_, answer) -> {
+            if (role instanceof Leader<A>(Mandate mandate, A author)) {
+                sitePlanner.onAskCommit(mandate.log().log.end(), answer);
+                causeEntryAfter(author, mandate.log().lastStamp() + 1);
             } else {
-                sitePlanner.onAskCommit(log.log.end(), answer);
-                causeEntryAfter(log.lastStamp() + 1);
+                answer.accept(new Encoder(0));
             }
         });
-        replacement = new MemberReplacement(group, leaders, census);
-        player = new LogPlayer(store, group.offloadThread, () -> state);
-        deathWatch = new DeathWatch(group, member -> {
-            announcer.tellOfEnding(member);
-            host.mesh().hangUpOn(member);
-        });
-        host.add(store.service(), this);
-        host.mesh()
-                .onCall(
-                        MessageType.HAND_OVER,
-                        (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
-        host.mesh().onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
+        mesh.onCall(
+                MessageType.HAND_OVER,
+                (question, answer) -> answer.accept(new Encoder().text(handOver(question.text()))));
+        mesh.onCall(MessageType.QUORUM_VIEW, (_, answer) -> {
             Encoder out = new Encoder();
-            consensus.quorumView(census.present()).write(out);
+            consensus.quorumView(healing.health.present()).write(out);
             answer.accept(out);
         });
-        host.mesh().onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
-            // Only a member that has recovered still holds all that it has acknowledged.
-            answer.accept(describeEnd(log != null && holdsAllItTold() ? Math.max(1, log.lastSlicesStamp()) : 0));
+        mesh.onCall(MessageType.ASK_LAST_STAMP, (_, answer) -> {
+            answer.accept(
+                    describeEnd(log != null && holdsAllItAcknowledged() ? Math.max(1, log.lastSlicesStamp()) : 0));
         });
     }
 
-    boolean holdsAllItTold() {
-        return standby != null ? standby.isLive() : hasJoined() && consensus.isCurrent();
+    private boolean holdsAllItAcknowledged() {
+        return switch (role) {
+            case Standby<A>(StandbyMember standby) -> standby.isLive();
+            case Forming<A> _ -> false;
+            case Follower<A> _, Leader<A> _ -> consensus.isCurrent();
+        };
     }
 
     /** The answer to {@link MessageType#ASK_LAST_STAMP}. */
@@ -182,36 +191,42 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     }
 
     /** Whether it has been elected, and decides what the log holds. */
-    public abstract boolean leads();
+    public final boolean leads() {
+        return role instanceof Leader;
+    }
 
-    /** For a member that has been elected, in each turn before the log is sent to the followers. Returns whether it could do more at once. */
-    abstract boolean lead(Leader leader, ReplicatedLog led, long nowNanos);
+    final MemberRole<A> role() {
+        return role;
+    }
+
+    /** A turn of a {@link Forming} member. */
+    abstract Formation form();
+
+    /** For an elected member that has applied its whole log. Returns null until it can decide, and may append meanwhile. */
+    abstract @Nullable A takeOver(Mandate mandate);
+
+    /** The part of a leader's turn before the log is sent to the followers. Returns whether it could do more at once. */
+    abstract boolean lead(A author, long nowNanos);
 
     /** The part of a leader's turn that no request waits for. Returns when the next is due. */
-    abstract long workAsLeader(long nowNanos);
-
-    /** Runs while the member still leads, and may append its last entry. */
-    abstract void stopLeading();
+    abstract long workAsLeader(A author, long nowNanos);
 
     /** Upkeep, some twenty times a second. */
     abstract void tick(long nowNanos);
 
-    /** For a leader: has an entry with a later stamp logged soon. */
-    abstract void causeEntryAfter(long stamp);
+    /** Has an entry with a later stamp logged soon. */
+    abstract void causeEntryAfter(A author, long stamp);
 
     /** For a leader whose venue has no attached standby, its commit: one that is attached later has all up to there. Otherwise zero. */
     abstract long stampBeforeStandby();
 
-    /** False for a member of a group that is being formed. */
-    abstract boolean isFormed();
-
-    /** Whether it takes part in consensus. */
-    final boolean hasJoined() {
-        return standby == null && isFormed();
+    /** Runs while consensus still has the member as its leader, so the author may append its last entry. */
+    final void stopLeading() {
+        if (role instanceof Leader<A> leader) {
+            leader.author().close();
+            become(new Follower<>());
+        }
     }
-
-    /** A turn of a member that is not formed. Returns whether it has now joined. */
-    abstract boolean tryToJoin();
 
     /** Passes the lead to the named member, or with no name to either. Returns why it cannot, or an empty text. */
     public String handOver(String successor) {
@@ -252,7 +267,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** False from being marked out until being marked in again. Meanwhile neither of the other two can be spared. */
     public boolean counts() {
-        return !hasJoined() || (log != null && membership().counts(group.self));
+        return role instanceof Learner || (log != null && membership().counts(group.self));
     }
 
     private Membership membership() {
@@ -261,26 +276,27 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     /** Whether the disks of the processes that this member hears from, itself included, leave no room for orders. */
     public boolean isAnyDiskShort(Health own) {
-        census.setOwn(own);
-        return census.isShortOfDisk();
+        healing.health.setOwn(own);
+        return healing.health.isShortOfDisk();
     }
 
     /** The part of a turn that requests wait for: committing, sealing and replicating. */
     public long replicate(long nowNanos) {
-        if (!hasJoined()) {
+        checkInvariants();
+        if (role instanceof Learner) {
             group.incarnations.step(nowNanos);
         }
         boolean leased = lease.admits(latestVenue(), visible(), watermark(), nowNanos);
-        admitted = fence.admits(leaders.venue(), nowNanos) && leased;
-        if (!admitted && !hasJoined() && wasPromoted()) {
+        admitted = guard.admits(leaders.venue(), nowNanos) && leased;
+        if (!admitted && wasPromoted()) {
             // It takes no part by this, but no longer takes itself for a standby's member.
-            var _ = join(nowNanos);
+            learn(nowNanos);
         }
-        boolean ended = fence.hasEnded() || lease.hasEnded();
+        boolean ended = guard.hasEnded() || lease.hasEnded();
         if (ended) {
             consensus.close("its history is over");
         }
-        if (ended || fence.staysDown() || lease.hasLapsed()) {
+        if (ended || guard.staysDown() || lease.hasLapsed()) {
             consensus.stepDown("its site has no lease");
             announcer.update(group.term(), false, false);
             announcer.vouch(false);
@@ -288,11 +304,15 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         if (!admitted) {
             return Agent.IDLE;
         }
-        long deadline = hasJoined() || join(nowNanos) ? consensus.step(nowNanos) : Agent.IDLE;
-        Leader leader = consensus.leader();
-        if (leader != null && log != null) {
-            deadline = lead(leader, log, nowNanos) ? nowNanos : deadline;
-            deadline = Math.min(deadline, leader.replicate(nowNanos));
+        learn(nowNanos);
+        long deadline = role instanceof Learner ? Agent.IDLE : consensus.step(nowNanos);
+        var elected = consensus.leader();
+        if (elected != null && log != null) {
+            takeOverIfApplied(elected, log);
+            if (role instanceof Leader<A> leader && lead(leader.author(), nowNanos)) {
+                deadline = nowNanos;
+            }
+            deadline = Math.min(deadline, elected.replicate(nowNanos));
             log.log.flush();
         }
         if (leads()) {
@@ -300,39 +320,32 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         } else {
             sitePlanner.onLeadLost();
         }
-        announcer.update(group.term(), leads(), census.isShortOfDisk());
+        announcer.update(group.term(), leads(), healing.health.isShortOfDisk());
         announcer.vouch(consensus.isCurrent() && (leads() || couldServe()));
         return deadline;
     }
 
     /** The rest of a turn: applying entries or feedback, and upkeep. */
     public long work(long nowNanos) {
-        long deadline = !leads()
-                ? player.step(log, consensus.leader() != null, nowNanos)
-                : admitted ? workAsLeader(nowNanos) : Agent.IDLE;
+        long deadline = switch (role) {
+            case Learner<A> _, Follower<A> _ -> player.step(log, consensus.leader() != null, nowNanos);
+            case Leader<A> leader -> admitted ? workAsLeader(leader.author(), nowNanos) : Agent.IDLE;
+        };
         afterApplying(nowNanos);
-        if (standby != null) {
+        if (role instanceof Standby<A>(StandbyMember standby)) {
             deadline = Math.min(deadline, standby.flush(nowNanos));
         }
-        if (hasJoined()) {
-            deadline = Math.min(deadline, triage.step(nowNanos, isLive() && couldServe(), isFlooded()));
-        }
-        census.setMatchingStalled(triage.isMatchingStalled());
-        announcer.setStalled(triage.lacksPartition());
+        deadline = Math.min(deadline, healing.watch(role, isLive() && couldServe(), nowNanos));
         long end = log == null ? 0 : log.log.end();
-        if (census.step(nowNanos)) {
-            boolean heals = leads() || (hasJoined() && admitted && !consensus.isCurrent());
-            replacement.step(
-                    heals ? membership() : Membership.ALL, leads(), progress().stateBytes(), nowNanos);
-            lease.setHeaps(census.heaps());
-            followStopLease();
-
+        if (healing.health.step(nowNanos)) {
+            healing.tick(role, admitted, membership(), progress().stateBytes(), nowNanos);
+            lease.setHeaps(healing.health.heaps());
             if (hasMoved()) {
                 announcer.tellOfMove();
             }
             tick(nowNanos);
         }
-        deadline = Math.min(deadline, Math.min(store.step(nowNanos), deathWatch.step(nowNanos, end)));
+        deadline = Math.min(deadline, Math.min(store.step(nowNanos), healing.watchForDeaths(end, nowNanos)));
         // A change of venue or the start of a snapshot seals the open batch, which must then be sent.
         return log != null && log.log.end() != end ? nowNanos : deadline;
     }
@@ -343,16 +356,6 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     /** The time that an entry would get now, or zero if the log's stamps follow no clock of its members. */
     long venueMicros() {
         return 0;
-    }
-
-    /** Whether it leads, and has more requests than it can decide. */
-    boolean isFlooded() {
-        return false;
-    }
-
-    /** The state of a leader that may begin to decide, since it has applied its whole log. Otherwise null. */
-    final @Nullable AppliedState stateToLeadFrom(ReplicatedLog led) {
-        return state != null && state.position() == led.log.end() && !consensus.isHandingOver() ? state : null;
     }
 
     @Override
@@ -372,30 +375,35 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public boolean isLive() {
-        return standby != null ? standby.isLive() : consensus.isCurrent() && !lease.hasLapsed() && !hasMoved();
+        return role instanceof Standby<A>(StandbyMember standby)
+                ? standby.isLive()
+                : consensus.isCurrent() && !lease.hasLapsed() && !hasMoved();
     }
 
     @Override
     public String deadEnd() {
-        String cause = fence.staysDown() ? fence.describe() : hasMoved() ? MOVED : consensus.deadEnd();
+        String cause = guard.staysDown() ? guard.describe() : hasMoved() ? MOVED : consensus.deadEnd();
         return cause == null ? "" : store.service() + " stays down: " + cause;
     }
 
     @Override
     public String waitsFor() {
-        if (standby != null) {
-            return standby.waitsFor();
-        }
-        if (!hasJoined() || hasMoved()) {
-            return "";
-        }
-        return lease.hasLapsed() ? lease.describeLapse() : Objects.requireNonNullElse(consensus.waitsFor(), "");
+        return switch (role) {
+            case Standby<A>(StandbyMember standby) -> standby.waitsFor();
+            case Forming<A> _ -> "";
+            case Follower<A> _, Leader<A> _ ->
+                hasMoved()
+                        ? ""
+                        : lease.hasLapsed()
+                                ? lease.describeLapse()
+                                : Objects.requireNonNullElse(consensus.waitsFor(), "");
+        };
     }
 
     @Override
     public boolean isBusy() {
         // A member that is still replaying has long turns, and feeding shards would slow both them and it.
-        return !couldServe() || triage.shouldNotFeed();
+        return !couldServe() || healing.detector.shouldNotFeed();
     }
 
     @Override
@@ -453,14 +461,14 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
     @Override
     public void onLogOpened(Log opened, SnapshotHeader from) {
         log = new ReplicatedLog(opened, from, site.firstTerm(), this::onTruncated);
-        if (hasJoined()) {
+        if (!(role instanceof Learner)) {
             consensus.open(log);
         }
     }
 
     @Override
     public void onClosing() {
-        if (standby != null) {
+        if (role instanceof Standby<A>(StandbyMember standby)) {
             standby.onClosing();
         }
         consensus.close("its log is being replaced");
@@ -475,6 +483,9 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     @Override
     public @Nullable Restored<ReplicatedMachine> state() {
+        if (role instanceof Leader<A> leader) {
+            leader.author().sealNow();
+        }
         return state == null ? null : state.capture();
     }
 
@@ -523,7 +534,7 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
 
     private boolean wasPromoted() {
         Venue venue = latestVenue();
-        return standby != null && venue != null && site.runs(venue);
+        return role instanceof Standby && venue != null && site.runs(venue);
     }
 
     /** Committed or not. */
@@ -533,38 +544,78 @@ public abstract class Replica implements Source, Store.Owner<ReplicatedMachine> 
         return own == null || (heard != null && heard.version() > own.version()) ? heard : own;
     }
 
-    private boolean join(long nowNanos) {
-        if (standby != null && movesAsStandby != group.ownMoves()) {
-            // Only a live site that still commits shows that nobody has voted under its name.
-            movesAsStandby = group.ownMoves();
-            standby.onClosing();
-        }
-        if (standby != null && !standby.step(nowNanos)) {
-            return false;
-        }
-        boolean hasNothingToRecover = standby != null && standby.hasCaughtUp();
-        standby = null;
-        if (!isFormed()) {
-            if (!tryToJoin()) {
-                return false;
+    /** A learner's turn, in which it may become a follower. */
+    private void learn(long nowNanos) {
+        boolean hasNothingToRecover = false;
+        if (role instanceof Standby<A>(StandbyMember standby)) {
+            if (movesAsStandby != group.ownMoves()) {
+                // Only a live site that still commits shows that nobody has voted under its name.
+                movesAsStandby = group.ownMoves();
+                standby.onClosing();
             }
-        } else if (log != null) {
+            if (!standby.step(nowNanos)) {
+                return;
+            }
+            hasNothingToRecover = standby.hasCaughtUp();
+            become(firstLiveRole());
+            if (role instanceof Follower) {
+                joinConsensus(hasNothingToRecover);
+            }
+        }
+        Formation formation = role instanceof Forming ? form() : Formation.WAITS;
+        if (formation != Formation.WAITS) {
+            become(new Follower<>());
+            joinConsensus(hasNothingToRecover || formation == Formation.FOUNDS);
+        }
+    }
+
+    private MemberRole<A> firstLiveRole() {
+        return group.partition == 0 ? new Follower<>() : new Forming<>();
+    }
+
+    private void joinConsensus(boolean hasNothingToRecover) {
+        if (log != null) {
             consensus.open(log);
         }
         if (hasNothingToRecover) {
             consensus.found();
         }
-        return true;
     }
 
-    private void followStopLease() {
-        Venue venue = leaders.venue();
-        group.mayStop = venue != null
-                && venue.placement().stopLeases().stream()
-                        .anyMatch(lease ->
-                                lease.process().equals(group.name(group.self)) && lease.holdsAt(condition.uptime()));
-        if (group.mayStop && consensus.leader() != null) {
-            var _ = handOver("");
+    private void takeOverIfApplied(kestrel.replication.consensus.Leader elected, ReplicatedLog led) {
+        if (role instanceof Follower
+                && state != null
+                && state.position() == led.log.end()
+                && !consensus.isHandingOver()) {
+            Mandate mandate = new Mandate(elected, led, state);
+            A author = takeOver(mandate);
+            if (author != null) {
+                become(new Leader<>(mandate, author));
+            }
+        }
+    }
+
+    private void become(MemberRole<A> next) {
+        Invariant.check(role.mayBecome(next), "a member changes its role only as MemberRole allows");
+        role = next;
+    }
+
+    private void checkInvariants() {
+        Invariant.check(
+                state == null || (log != null && state.givenUpTo() <= log.log.end()),
+                "the state holds no entry that the log lacks");
+        switch (role) {
+            case Learner<A> _ -> Invariant.check(consensus.leader() == null, "a learner has not been elected");
+            case Follower<A> _ -> {}
+            case Leader<A>(Mandate mandate, var _) -> {
+                Invariant.check(
+                        mandate.leader().equals(consensus.leader())
+                                && mandate.log().equals(log)
+                                && mandate.state().equals(state),
+                        "a leader has the term, the log and the state with which it took over");
+                Invariant.check(
+                        mandate.state().position() == mandate.log().log.end(), "a leader's state holds its whole log");
+            }
         }
     }
 

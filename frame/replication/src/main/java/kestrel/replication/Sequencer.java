@@ -29,8 +29,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's side of its machine. It queues requests and feedback, gives them to the {@link Decider} in {@link Round}s, says
  * which rounds end a batch, and appends those batches to the log.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>Only this appends to the log, and each batch follows the entry that the state had reached.
+ *   <li>No consumer has more of the log than a leader that still commits.
+ *   <li>Once it is closed, every change that the machine has made is in the log.
+ * </ul>
  */
-final class Sequencer {
+final class Sequencer implements LogAuthor {
     private static final int FULL_BATCH_BYTES = 128 * 1024;
     /** In a burst, the followers start on a batch of this many bytes of requests while the next is being decided. */
     private static final int EARLY_BATCH_BYTES = 6 * 1024;
@@ -111,18 +119,16 @@ final class Sequencer {
 
     Sequencer(
             Group group,
-            Leader leader,
-            ReplicatedLog log,
-            AppliedState state,
+            Mandate mandate,
             ClusterHealth census,
             WitnessCourier courier,
             OrderWatch orderWatch,
             Leaders leaders,
             VenueClock clock) {
         this.group = group;
-        this.leader = leader;
-        this.log = log;
-        this.state = state;
+        leader = mandate.leader();
+        log = mandate.log();
+        state = mandate.state();
         this.census = census;
         this.courier = courier;
         this.leaders = leaders;
@@ -149,7 +155,8 @@ final class Sequencer {
                 describe(new Round()));
     }
 
-    boolean isFlooded() {
+    @Override
+    public boolean isFlooded() {
         return inbox.isFlooded();
     }
 
@@ -269,8 +276,8 @@ final class Sequencer {
         return Math.max(due, nextRoundAt());
     }
 
-    /** Puts every change that the machine has made into the log. The caller then has the machine to itself. */
-    void sealNow() {
+    @Override
+    public void sealNow() {
         finishAllRounds();
         if (wantedSealAt() != Agent.IDLE) {
             sendOff(false, group.host.platform().nanos());
@@ -278,8 +285,12 @@ final class Sequencer {
         }
     }
 
-    void close() {
+    @Override
+    public void close() {
         sealNow();
+        Invariant.check(
+                running.isEmpty() && decidedBytes == 0 && lastStamp == log.lastStamp(),
+                "every change that the machine has made is in the log");
         feedback.close();
         courier.onLeadLost();
     }
@@ -505,6 +516,7 @@ final class Sequencer {
     }
 
     private void append(Round sealed) {
+        Invariant.check(state.position() == log.log.end(), "a batch follows the entry that the state had reached");
         long epoch = leader.epoch();
         BatchWriter.writeHeader(epoch, log.log.end() - log.commit(), entry.clear());
         log.append(sealed.stamp, payload.wrap(entry.raw(sealed.batch)));

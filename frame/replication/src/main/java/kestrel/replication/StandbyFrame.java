@@ -11,7 +11,7 @@ import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
 /** What a standby's member sees of its {@link Replica}. */
-record StandbyFrame(Replica replica) implements StandbyMember.Owner {
+record StandbyFrame(Replica<?> replica) implements StandbyMember.Owner {
     @Override
     public @Nullable ReplicatedLog log() {
         return replica.log;

@@ -90,7 +90,7 @@ class ReplicaTest {
     @Test
     void itWaitsForItsOffloadThreadBeforeItsFilesAreReplaced() {
         for (int life = 0; life < LIVES; life++) {
-            Replica replica = restart();
+            FundsReplica replica = restart();
             List<String> order = new ArrayList<>();
             var _ = replica.offloadThread().run(OffloadThread.Task.BACKGROUND, () -> order.add("applied"));
 
@@ -100,8 +100,8 @@ class ReplicaTest {
         }
     }
 
-    private Replica restart() {
-        List<Replica> started = new ArrayList<>();
+    private FundsReplica restart() {
+        List<FundsReplica> started = new ArrayList<>();
         trio.host("a").kill();
         trio.host("a").start(platform -> {
             Mesh mesh = new Mesh(platform, Trio.SPEC, "a");
@@ -111,7 +111,7 @@ class ReplicaTest {
                     () -> announced.add(Objects.requireNonNull(leaders.venue()).version()));
             Archive archive = Archive.ofTail(host.folder("archive"), "a");
             SupersededGuard fence = new SupersededGuard(host, disk, History.UNKNOWN, ArchiveMark.NONE);
-            Replica replica = new FundsReplica(
+            FundsReplica replica = new FundsReplica(
                     host, leaders, new Condition(mesh, leaders), fence, SiteSpec.SOLE, 0, _ -> new Counter(), archive);
 
             started.add(replica);

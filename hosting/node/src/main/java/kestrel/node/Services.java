@@ -53,7 +53,7 @@ final class Services implements Agent {
     private final Host host;
     private final Leaders leaders;
     private final Condition condition;
-    private final @Nullable Replica replica;
+    private final @Nullable Replica<?> replica;
     private final @Nullable Twins twins;
     /** Of a funds member. Twins have their own. */
     private final @Nullable Historian historian;

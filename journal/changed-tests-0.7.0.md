@@ -30,3 +30,4 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
 | `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
+| `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |

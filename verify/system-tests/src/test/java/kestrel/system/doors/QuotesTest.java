@@ -66,8 +66,16 @@ class QuotesTest {
         own.awaitReport("{'event':'pulled','pair_seq':4}");
         own.awaitReport("{'event':'done','level_price':'13','reason':'cancelled','removal':'protection'}");
         own.reports.forEach(report -> schemas.check(report, "Report"));
-        awaitDepth(pair, 0, 0);
+
+        WebClient.Answer racing = web.post("/v1/quotes", body(pair, maker, "'bids':[['8','1']]"));
+        if (racing.status() == 200) {
+            own.awaitReport("{'event':'done','client_order_id':" + lastId + ",'reason':'protection_tripped'}");
+        } else {
+            racing.is(422, "{'reason':'protection_tripped'}");
+        }
+        awaitFunds(maker);
         web.post("/v1/quotes", body(pair, maker, "'bids':[['8','1']]")).is(422, "{'reason':'protection_tripped'}");
+        awaitDepth(pair, 0, 0);
     }
 
     @Test
@@ -139,6 +147,7 @@ class QuotesTest {
                     .as("a level's last fill is its last report")
                     .isEqualTo("7.B.997");
             expect(heard, "35=AI|297=6|58=protection pair_seq=5");
+            awaitFunds(maker);
             Session.sendToTarget(ladders(maker, 8, pair), TRADING);
             expect(heard, "35=b|117=8|297=5|58=protection_tripped");
 
@@ -161,7 +170,10 @@ class QuotesTest {
         Socket own = web.stream("accounts=" + maker);
         web.post("/v1/protects", body(pairs.getFirst(), maker, "'value':'18','window_ms':60000"))
                 .is(200, "{'event':'accepted'}");
-        pairs.forEach(pair -> web.post("/v1/quotes", body(pair, maker, "'bids':[['9','2']]")));
+        for (Pair pair : pairs) {
+            web.post("/v1/quotes", body(pair, maker, "'bids':[['9','2']]"));
+            awaitDepth(pair, 1, 0);
+        }
 
         pairs.subList(0, 2)
                 .forEach(pair -> web.post("/v1/orders", body(pair, taker, "'side':'sell','price':'9','quantity':'1'")));
@@ -196,6 +208,11 @@ class QuotesTest {
 
     private String body(Pair pair, long account, String terms) {
         return "{'account':%s,'client_order_id':%s,'pair':'%s',%s}".formatted(account, ++lastId, pair.name(), terms);
+    }
+
+    /** A client can hear of a shard's event before funds does. A read of balances waits until funds has heard of it too. */
+    private void awaitFunds(long account) {
+        web.get("/v1/balances?account=" + account).is(200, "{}");
     }
 
     private void awaitDepth(Pair pair, int bids, int asks) throws InterruptedException {

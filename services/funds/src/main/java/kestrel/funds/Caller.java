@@ -4,7 +4,7 @@ import kestrel.protocol.funds.Envelope;
 
 /** Where a reply goes, and the accounts that the sender's key covers. */
 public record Caller(int origin, long connection, long keyTag, long firstAccount, long lastAccount) {
-    static Caller of(int origin, Envelope envelope) {
+    public static Caller of(int origin, Envelope envelope) {
         return new Caller(origin, envelope.connection, envelope.keyTag(), envelope.firstAccount, envelope.lastAccount);
     }
 
@@ -12,7 +12,7 @@ public record Caller(int origin, long connection, long keyTag, long firstAccount
         return account >= firstAccount && account <= lastAccount;
     }
 
-    boolean isAt(int otherOrigin, long otherConnection) {
+    public boolean isAt(int otherOrigin, long otherConnection) {
         return origin == otherOrigin && connection == otherConnection;
     }
 }

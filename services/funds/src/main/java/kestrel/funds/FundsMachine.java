@@ -1,6 +1,10 @@
 package kestrel.funds;
 
 import java.util.function.Consumer;
+import kestrel.funds.changes.Change;
+import kestrel.funds.changes.Replayer;
+import kestrel.funds.changes.RevocationCheck;
+import kestrel.funds.results.EffectWriter;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;

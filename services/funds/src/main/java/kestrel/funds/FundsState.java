@@ -9,31 +9,38 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import kestrel.funds.balances.Balances;
+import kestrel.funds.changes.Recorder;
+import kestrel.funds.changes.Replayer;
+import kestrel.funds.fixstore.SessionStores;
+import kestrel.funds.legacy.RecentFills;
+import kestrel.funds.operations.Clearings;
+import kestrel.funds.operations.Decisions;
+import kestrel.funds.operations.Freezes;
+import kestrel.funds.operations.PairPhases;
+import kestrel.funds.operations.PendingReversal;
+import kestrel.funds.operations.Reopening;
+import kestrel.funds.operations.Restrictions;
+import kestrel.funds.operations.RetiredKeys;
+import kestrel.funds.orders.KeyNumbers;
+import kestrel.funds.orders.Orders;
+import kestrel.funds.orders.Stakes;
+import kestrel.funds.orders.StopPrices;
+import kestrel.funds.orders.TermsIndex;
 import kestrel.funds.payouts.PayoutState;
-import kestrel.funds.tables.Balances;
-import kestrel.funds.tables.CallCounts;
-import kestrel.funds.tables.CancelTimers;
-import kestrel.funds.tables.Clearings;
-import kestrel.funds.tables.Decisions;
-import kestrel.funds.tables.Freezes;
-import kestrel.funds.tables.Inheritance;
-import kestrel.funds.tables.KeyNumbers;
-import kestrel.funds.tables.Lanes;
-import kestrel.funds.tables.Orders;
-import kestrel.funds.tables.PairPhases;
-import kestrel.funds.tables.PendingReversal;
-import kestrel.funds.tables.Receipt;
-import kestrel.funds.tables.Receipts;
-import kestrel.funds.tables.RecentFills;
-import kestrel.funds.tables.Reopening;
-import kestrel.funds.tables.Restrictions;
-import kestrel.funds.tables.RetiredKeys;
-import kestrel.funds.tables.SessionStores;
-import kestrel.funds.tables.Sessions;
-import kestrel.funds.tables.Stakes;
-import kestrel.funds.tables.StopPrices;
-import kestrel.funds.tables.TermsIndex;
-import kestrel.funds.tables.TransferBatches;
+import kestrel.funds.quotes.QuoteState;
+import kestrel.funds.results.Lanes;
+import kestrel.funds.retries.CallCounts;
+import kestrel.funds.retries.Receipt;
+import kestrel.funds.retries.Receipts;
+import kestrel.funds.sessions.CancelTimers;
+import kestrel.funds.sessions.Fences;
+import kestrel.funds.sessions.Sessions;
+import kestrel.funds.shares.BalanceShares;
+import kestrel.funds.shares.OrderShares;
+import kestrel.funds.splits.Inheritance;
+import kestrel.funds.splits.StrayOrders;
+import kestrel.funds.transfers.TransferBatches;
 import kestrel.protocol.Action;
 import kestrel.protocol.Listing;
 import kestrel.protocol.OrderField;
@@ -81,12 +88,12 @@ public final class FundsState {
     public final Balances balances;
     public final Orders orders;
     public final Stakes stakes;
-    final OrderShares shares;
+    public final OrderShares shares;
     public final BalanceShares balanceShares;
-    final Sessions sessions;
+    public final Sessions sessions;
     public final TransferBatches batches;
     public final Lanes lanes;
-    final Inheritance inheritance;
+    public final Inheritance inheritance;
     public final Decisions decisions;
     public final PendingReversal reversal;
     public final RetiredKeys retiredKeys;
@@ -96,10 +103,10 @@ public final class FundsState {
     public final PayoutState payouts;
     public final Restrictions restrictions;
     public final PairPhases phases;
-    final TermsIndex terms = new TermsIndex();
-    final QuoteState quotes;
-    final StopPrices stops;
-    final OrderNotes notes;
+    public final TermsIndex terms = new TermsIndex();
+    public final QuoteState quotes;
+    public final StopPrices stops;
+    public final OrderNotes notes;
     final PartFills partFills;
     public final Receipts receipts;
     final RecentFills fills;
@@ -109,7 +116,7 @@ public final class FundsState {
     public final SessionStores sessionStores;
 
     /** Of the orders for which no removal has been sent, by account and client order id. */
-    final Deadlines expiries;
+    public final Deadlines expiries;
 
     /** Steers a leader's decisions, and is no part of the replicated state. */
     public final VenueLag lag = new VenueLag(this);
@@ -188,7 +195,7 @@ public final class FundsState {
     }
 
     /** Whether this is the {@link UnlistedPair} code of a pair that is listed. */
-    boolean listsNameOf(int code) {
+    public boolean listsNameOf(int code) {
         return Arrays.binarySearch(nameCodes, code) >= 0;
     }
 
@@ -202,7 +209,7 @@ public final class FundsState {
     }
 
     /** The id under which a pair goes on. What names no listed pair is returned as it is. */
-    int latestIdOf(int pair) {
+    public int latestIdOf(int pair) {
         return isListed(pair) && pairs[pair].state().hasEnded()
                 ? listingsOf(pair).getLast().id()
                 : pair;
@@ -233,7 +240,7 @@ public final class FundsState {
     }
 
     /** Whether it has been half of a split, and so may still have orders of the other half's accounts. */
-    boolean mayHoldStrays() {
+    public boolean mayHoldStrays() {
         return venue != null
                 && venue.placement().splits().stream()
                         .anyMatch(split -> split.stage() != Split.Stage.COPYING
@@ -261,17 +268,17 @@ public final class FundsState {
     }
 
     /** The open orders as the venue's capacity counts them: see {@link Orders#places}. */
-    int places() {
+    public int places() {
         return places;
     }
 
     /** As {@link #places}, of one shard. Those in flight are included. */
-    int ordersOn(int shard) {
+    public int ordersOn(int shard) {
         return orderCounts[shard];
     }
 
     /** Of those, the ones that are tracked or expire. */
-    int notesOn(int shard) {
+    public int notesOn(int shard) {
         return noteCounts[shard];
     }
 
@@ -287,7 +294,7 @@ public final class FundsState {
         return quotes.lastNumber(account, pair);
     }
 
-    Pair pairOf(int order) {
+    public Pair pairOf(int order) {
         return pairs[orders.pair(order)];
     }
 
@@ -328,7 +335,7 @@ public final class FundsState {
         }
     }
 
-    void beginRules(Rulebook rulebook) {
+    public void beginRules(Rulebook rulebook) {
         boolean countedAll = rules.countAllUnsettled();
         boolean notedWhoFroze = rules.setFirmsApart();
         rules.begin(rulebook);
@@ -341,7 +348,7 @@ public final class FundsState {
         }
     }
 
-    void configure(Venue next) {
+    public void configure(Venue next) {
         if (venue == null) {
             memory.salt(next.digestOfKeys());
         } else {
@@ -365,12 +372,12 @@ public final class FundsState {
     }
 
     /** The one lookup that {@link #accept} needs: a new order's paid balance, or another request's target. May be NONE. */
-    int subjectOf(Request request) {
+    public int subjectOf(Request request) {
         return subjectOf(request, NONE);
     }
 
     /** With a guess from {@link Prefetch#likelySubject}. */
-    int subjectOf(Request request, int likely) {
+    public int subjectOf(Request request, int likely) {
         return switch (request.action) {
             case NEW -> balances.find(request.account, pair(request.pair).paidAsset(request.side), likely);
             case REPLACE, REMOVE -> orders.findTarget(request.account, request.target, request.pair, likely);
@@ -379,7 +386,7 @@ public final class FundsState {
     }
 
     /** Returns the slot of a new order. */
-    int accept(Request request, int subject) {
+    public int accept(Request request, int subject) {
         int shard = pair(request.pair).shard();
         long ticket = lanes.send(shard);
         int order = NONE;
@@ -410,7 +417,7 @@ public final class FundsState {
         return order;
     }
 
-    int addOrder(Request request, int balance, long ticket) {
+    public int addOrder(Request request, int balance, long ticket) {
         int shard = pair(request.pair).shard();
         int order = orders.add(
                 request, balance, stakes.addOrder(request.account, balance, shard), ticket, keyNumberOf(request));
@@ -418,15 +425,15 @@ public final class FundsState {
         return order;
     }
 
-    int keyNumberOf(Request request) {
+    public int keyNumberOf(Request request) {
         return keyNumbers.ofSession(Sessions.slotOf(request.session));
     }
 
-    void notePhase(int pair, Phase phase, long pauseEndMicros) {
+    public void notePhase(int pair, Phase phase, long pauseEndMicros) {
         phases.set(pair, phase, pauseEndMicros, Objects.requireNonNull(venue).version());
     }
 
-    void charge(int order, long keyTag) {
+    public void charge(int order, long keyTag) {
         shares.charge(order, keyTag, pairOf(order).shard(), orders.hasNote(order));
     }
 
@@ -444,7 +451,7 @@ public final class FundsState {
     }
 
     /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
-    boolean isMisnamed(Request request) {
+    public boolean isMisnamed(Request request) {
         if ((int) request.get(OrderField.NAME_CHECK) == 0 || !request.options.once()) {
             return false;
         }
@@ -460,12 +467,12 @@ public final class FundsState {
     }
 
     /** Whether the order has just had its first fill, of these lots, and may have more. */
-    boolean beginsToFill(int order, long lots) {
+    public boolean beginsToFill(int order, long lots) {
         return orders.filledLots(order) == lots && orders.mayFillMore(order) && rules.keepTotals();
     }
 
     /** Follows the fill of an order that is tracked, or {@link #beginsToFill}. */
-    void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
+    public void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
         if (orders.isTracked(order)) {
             notes.addFill(noteOf(order), price, lots);
         }
@@ -491,12 +498,12 @@ public final class FundsState {
         }
     }
 
-    void rename(int order, String label) {
+    public void rename(int order, String label) {
         notes.setLabel(noteOf(order), label);
     }
 
     /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
-    void finishOrder(int order, Outcome outcome, long price, long total) {
+    public void finishOrder(int order, Outcome outcome, long price, long total) {
         int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
         long filled = orders.filledLots(order);
         receipts.finishOrder(
@@ -510,7 +517,7 @@ public final class FundsState {
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
-    void fill(int order, long price, long lots, long fee) {
+    public void fill(int order, long price, long lots, long fee) {
         Pair pair = pairOf(order);
         Side side = orders.side(order);
         int balance = orders.balance(order);
@@ -523,7 +530,7 @@ public final class FundsState {
     }
 
     /** The money of a fill, which the balance pays out of its lock. */
-    void trade(long account, int balance, Pair pair, Side side, long price, long lots, long fee) {
+    public void trade(long account, int balance, Pair pair, Side side, long price, long lots, long fee) {
         long paid = pair.paid(side, price, lots);
         balances.pay(balance, paid);
         lanes.addUnsettled(pair.shard(), balance, -paid);
@@ -533,25 +540,25 @@ public final class FundsState {
         }
     }
 
-    void collectFee(int shard, int asset, long units) {
+    public void collectFee(int shard, int asset, long units) {
         move(shard, balances.openForFees(asset), units);
     }
 
     /** One side of a rebate: the units are negative for the fee account. */
-    void moveRebate(int shard, long account, int asset, long units) {
+    public void moveRebate(int shard, long account, int asset, long units) {
         move(shard, balances.open(account, asset), units);
     }
 
-    void release(int order, long units) {
+    public void release(int order, long units) {
         balances.release(orders.balance(order), units);
     }
 
     /** What most orders release when they end, which therefore need not be logged. */
-    long usualRelease(int order) {
+    public long usualRelease(int order) {
         return orders.confirmedNeed(order, pairOf(order));
     }
 
-    void end(int order, long released) {
+    public void end(int order, long released) {
         // Reads that stand together resolve the row once.
         int balance = orders.balance(order);
         int stake = orders.stake(order);
@@ -582,7 +589,7 @@ public final class FundsState {
         orders.remove(order);
     }
 
-    void endReplace(int order, boolean heldLock, long price, long total) {
+    public void endReplace(int order, boolean heldLock, long price, long total) {
         orders.endReplace(order, price, total);
         if (heldLock) {
             stakes.dropReplace(orders.balance(order), pairOf(order).shard());
@@ -590,13 +597,13 @@ public final class FundsState {
     }
 
     /** Ends a replace that held a lock and whose order is gone. */
-    void endOrphanedReplace(int shard, int balance, long released) {
+    public void endOrphanedReplace(int shard, int balance, long released) {
         balances.release(balance, released);
         stakes.dropReplace(balance, shard);
     }
 
     /** Releases what the pending reversal, if any, has locked. */
-    void endReversal(boolean carriedOut) {
+    public void endReversal(boolean carriedOut) {
         ReverseTrade pending = reversal.get();
         if (pending != null) {
             forEachReversalLock((account, asset, units) -> balances.release(balances.find(account, asset), units));
@@ -632,7 +639,7 @@ public final class FundsState {
     }
 
     /** The units are a sum of postings of one sign, and of movements that were all made under the same rules. */
-    void settle(int lane, int balance, long units) {
+    public void settle(int lane, int balance, long units) {
         boolean isEarlier = lanes.earlierLeft(lane) > 0;
         if (isEarlier && lane == listing().transferLane()) {
             return;
@@ -646,13 +653,13 @@ public final class FundsState {
         lanes.addUnsettled(lane, balance, -units);
     }
 
-    void transfer(int batch, long account, int asset, long units) {
+    public void transfer(int batch, long account, int asset, long units) {
         depositOrWithdraw(account, asset, units);
         batches.countRow(batch);
     }
 
     /** Goes before {@link #transfer}, for one that has an id. */
-    void noteTransfer(int batch, Transfer transfer) {
+    public void noteTransfer(int batch, Transfer transfer) {
         payouts.countTransfer();
         if (transfer.awaitsWitness) {
             Payout.Source source = new Payout.Source(
@@ -669,7 +676,7 @@ public final class FundsState {
         }
     }
 
-    void readPayouts(PayoutRecord record) {
+    public void readPayouts(PayoutRecord record) {
         payouts.read(record, this::owns, account -> {
             // A restore has cancelled every order already.
             if (!reopening.isAwaited()) {
@@ -678,17 +685,17 @@ public final class FundsState {
         });
     }
 
-    void rebook(long serial, int asset) {
+    public void rebook(long serial, int asset) {
         Payout payout = payouts.owed.book(serial);
         depositOrWithdraw(payout.account(), asset, -payout.units());
     }
 
-    void passRow(int batch) {
+    public void passRow(int batch) {
         batches.passRow(batch, listing().splits().size());
     }
 
     /** What an operation does beyond its change to the venue. Like a transfer, it counts as settled once in the ledger. */
-    void operate(Operated operated) {
+    public void operate(Operated operated) {
         Operation operation = operated.operation();
         if (operation instanceof ReverseTrade undone) {
             endReversal(false);

@@ -1,11 +1,12 @@
 package kestrel.funds;
 
-import kestrel.funds.tables.Balances;
-import kestrel.funds.tables.ForgottenIds;
-import kestrel.funds.tables.Orders;
-import kestrel.funds.tables.Sessions;
-import kestrel.funds.tables.Stakes;
-import kestrel.funds.tables.TransferBatches;
+import kestrel.funds.balances.Balances;
+import kestrel.funds.orders.Orders;
+import kestrel.funds.orders.Stakes;
+import kestrel.funds.retries.ForgottenIds;
+import kestrel.funds.sessions.Sessions;
+import kestrel.funds.shares.BookRoom;
+import kestrel.funds.transfers.TransferBatches;
 import kestrel.state.Deadlines;
 import kestrel.state.Heaps;
 import kestrel.state.OrderNotes;
@@ -16,7 +17,7 @@ import kestrel.state.OrderNotes;
  * @param accounts beyond which a deposit cannot open another
  * @param balances (account, asset) rows, beyond which a deposit, or an order that would need one, cannot open another
  * @param sessions beyond this one is evicted
- * @param rememberedAnswers over all sessions; see {@link AnswerRoom}
+ * @param rememberedAnswers over all sessions; see {@code AnswerRoom}
  * @param transferRecords batches, their blocks, and groups of 64 rows that hold a failure; beyond this the oldest go to the ledger
  * @param shardBacklog requests that a shard has not answered, beyond which its orders are refused. At twice this it
  *     gets only one cancel for each open order
@@ -47,10 +48,10 @@ public record Limits(
      * auction's index and 56 for its account there, 64 for a part fill, and 16 if its slot goes to a quote's level. Its public id
      * takes 8, a fee class and a firm 16, and a firm's index 32. The last 28 are its part of a stop's 448: see {@link kestrel.state.BookPlaces#OF_STOP}.
      */
-    static final int RESTING_ORDER_BYTES = 412;
+    public static final int RESTING_ORDER_BYTES = 412;
 
     /** What an order that is tracked or expires may take beyond a plain one, in funds and again in a shard. */
-    static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;
+    public static final int NOTE_BYTES = OrderNotes.BYTES + Deadlines.BYTES;
 
     /** Of heap for each request of a shard's backlog. All may wait there behind a giant step, and a snapshot copies them several times. */
     private static final int BACKLOG_BYTES = 4096;
@@ -95,7 +96,7 @@ public record Limits(
     }
 
     /** These limits, lowered until what they admit fits every process that must hold it. */
-    Limits fitting(Heaps heaps) {
+    public Limits fitting(Heaps heaps) {
         Limits own = fitting(heaps.funds());
         double settled = room(heaps.settlement()) / heaps.partitions() / SETTLED_BALANCE_BYTES;
         // Each order may yet open a balance by trading.
@@ -115,17 +116,17 @@ public record Limits(
     }
 
     /** What a process's tables may take. */
-    static double room(long heapBytes) {
+    public static double room(long heapBytes) {
         return heapBytes - Math.clamp(LEAST_SPARE_BYTES, heapBytes / SPARE_PART, heapBytes / 2);
     }
 
     /** The room for the receipts of requests marked once. Each stays for a minute, so this bounds their lasting rate. */
-    long receiptBytes() {
+    public long receiptBytes() {
         return rememberedAnswers * 192;
     }
 
     /** How many open orders may be tracked or have an expiry time. */
-    int notedOrders() {
+    public int notedOrders() {
         return (int) Math.min(Integer.MAX_VALUE, rememberedAnswers / 4);
     }
 

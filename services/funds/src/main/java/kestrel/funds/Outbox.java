@@ -1,6 +1,7 @@
 package kestrel.funds;
 
-import kestrel.funds.tables.Sessions;
+import kestrel.funds.sessions.Attachment;
+import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.AnswerRun;
@@ -22,7 +23,7 @@ public final class Outbox {
     }
 
     /** The answer is in the form that {@link Sessions} keeps. */
-    void answer(Attachment to, long number, long answer) {
+    public void answer(Attachment to, long number, long answer) {
         if (Sessions.isAccepted(answer)) {
             answerAccepted(to, number, Sessions.lockedOf(answer));
         } else {
@@ -30,11 +31,11 @@ public final class Outbox {
         }
     }
 
-    void answerAccepted(Attachment to, long number, long locked) {
+    public void answerAccepted(Attachment to, long number, long locked) {
         run.writeAccepted(number, locked, runFor(to));
     }
 
-    void answerTooOld(Attachment to, long number) {
+    public void answerTooOld(Attachment to, long number) {
         run.writeTooOld(number, runFor(to));
     }
 

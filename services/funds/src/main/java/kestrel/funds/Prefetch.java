@@ -2,6 +2,7 @@ package kestrel.funds;
 
 import static kestrel.state.RecordTable.NONE;
 
+import kestrel.funds.retries.RepeatCheck;
 import kestrel.protocol.Action;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
@@ -51,7 +52,7 @@ public final class Prefetch {
     }
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
-    int decision(Request request) {
+    public int decision(Request request) {
         if (!request.isPlain() && request.options.once() && onceCount + 1 < onceIds.length) {
             onceAccounts[onceCount] = request.account;
             onceIds[onceCount++] = request.clientOrderId;
@@ -71,7 +72,7 @@ public final class Prefetch {
     }
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
-    int acceptance(Request request) {
+    public int acceptance(Request request) {
         if (!request.isPlain() && request.options.once()) {
             receipts.addKey(request.account, request.clientOrderId);
             if (request.action == Action.NEW) {
@@ -85,64 +86,64 @@ public final class Prefetch {
     }
 
     /** An order, with its balance and its stake. Returns a number for {@link #likelyOrder}. */
-    int order(long account, long clientOrderId) {
+    public int order(long account, long clientOrderId) {
         return orders.addKey(account, clientOrderId);
     }
 
     /** Whether no open order has the id of this request, which has that index among the group's {@link #decision}s. */
-    boolean isIdFree(Request request, int index) {
+    public boolean isIdFree(Request request, int index) {
         return !newOrders.mayHold(index) || state.orders.find(request.account, request.clientOrderId) == NONE;
     }
 
     // These guess slots, from a fetch until the next group is gathered.
 
-    int likelySubject(Request request, int number) {
+    public int likelySubject(Request request, int number) {
         return (request.action == Action.NEW ? payers : orders).likelySlot(number);
     }
 
-    int likelyOrder(int number) {
+    public int likelyOrder(int number) {
         return orders.likelySlot(number);
     }
 
-    int likelyBalance(int number) {
+    public int likelyBalance(int number) {
         return balances.likelySlot(number);
     }
 
-    void order(int slot) {
+    public void order(int slot) {
         if (slot != lastFilled && slot != filledBefore) {
             orders.addSlot(slot);
         }
     }
 
     /** Also the balance that the order's fill goes to. */
-    void filledOrder(int slot) {
+    public void filledOrder(int slot) {
         order(slot);
         filledOrders.addSlot(slot);
         filledBefore = lastFilled;
         lastFilled = slot;
     }
 
-    void receipt(long account, long clientOrderId) {
+    public void receipt(long account, long clientOrderId) {
         receipts.addKey(account, clientOrderId);
     }
 
     /** The receipt and the note of an order that has ended. */
-    void finishedOrder(long account, long clientOrderId) {
+    public void finishedOrder(long account, long clientOrderId) {
         receipts.addKey(account, clientOrderId);
         notes.addKey(account, clientOrderId);
     }
 
-    void receipt(int slot) {
+    public void receipt(int slot) {
         receipts.addSlot(slot);
     }
 
     /** The receipt of an order that the group also names by {@link #order}. */
-    void finishedOrder(int slot) {
+    public void finishedOrder(int slot) {
         finishedOrders.addSlot(slot);
     }
 
     /** Returns a number for {@link #likelyBalance}. */
-    int balance(long account, int asset) {
+    public int balance(long account, int asset) {
         return balances.addKey(account, asset);
     }
 
@@ -152,7 +153,7 @@ public final class Prefetch {
         accounts.addKey(account, 0);
     }
 
-    void balance(int slot) {
+    public void balance(int slot) {
         balances.addSlot(slot);
     }
 

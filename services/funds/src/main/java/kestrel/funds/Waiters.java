@@ -38,7 +38,7 @@ public final class Waiters {
     }
 
     /** Adds to the next turn's budget, so that what waits is worked off faster than it comes. */
-    void expect(int work) {
+    public void expect(int work) {
         addedWork += work;
     }
 

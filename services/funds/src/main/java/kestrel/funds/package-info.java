@@ -1,4 +1,4 @@
-/** The funds state machine. */
+/** The funds state machine. {@link kestrel.funds.FundsLeader} hands each input to the package for its subject. */
 @NullMarked
 package kestrel.funds;
 

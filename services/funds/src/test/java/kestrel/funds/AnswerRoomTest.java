@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import kestrel.funds.tables.Sessions;
+import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Reply;
 import kestrel.protocol.funds.Reply.Attached.Status;

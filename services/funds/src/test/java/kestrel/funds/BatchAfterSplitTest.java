@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import kestrel.funds.calls.OrderFinder;
+import kestrel.funds.changes.Recorder;
+import kestrel.funds.orders.OrderFinder;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Transfer;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.Key;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import kestrel.funds.tables.ReceiptFile;
-import kestrel.funds.tables.Sessions;
+import kestrel.funds.retries.ReceiptFile;
+import kestrel.funds.sessions.Sessions;
+import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;

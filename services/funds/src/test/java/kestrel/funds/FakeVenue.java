@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import kestrel.funds.tables.Balances;
+import kestrel.funds.balances.Balances;
 import kestrel.matching.MatchingMachine;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Decoder;

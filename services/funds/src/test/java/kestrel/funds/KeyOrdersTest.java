@@ -5,7 +5,7 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.funds.calls.KeyOrders;
+import kestrel.funds.orders.KeyOrders;
 import kestrel.protocol.Key;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import kestrel.funds.results.Effect;
+import kestrel.funds.results.Netting;
 import kestrel.protocol.Encoder;
 import org.junit.jupiter.api.Test;
 

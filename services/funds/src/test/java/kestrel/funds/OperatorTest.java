@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.funds.tables.Decisions;
-import kestrel.funds.tables.RetiredKeys;
+import kestrel.funds.operations.Decisions;
+import kestrel.funds.operations.RetiredKeys;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.Asset;
 import kestrel.protocol.History;

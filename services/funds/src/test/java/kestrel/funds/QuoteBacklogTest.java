@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Request;

@@ -5,6 +5,7 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.funds.orders.Removals;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;

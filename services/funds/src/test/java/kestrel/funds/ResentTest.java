@@ -5,6 +5,7 @@ import static kestrel.funds.FakeVenue.ETH_USD;
 import static kestrel.funds.FakeVenue.USD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.funds.retries.RepeatCheck;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.OrderField;

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.funds.calls.OrderFinder;
-import kestrel.funds.tables.Sessions;
+import kestrel.funds.changes.Recorder;
+import kestrel.funds.orders.OrderFinder;
+import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Key;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
-import kestrel.funds.calls.SessionStoreCalls;
+import kestrel.funds.fixstore.SessionStoreCalls;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;

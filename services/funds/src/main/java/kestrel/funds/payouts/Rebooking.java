@@ -5,7 +5,7 @@ import java.util.List;
 import kestrel.funds.Caller;
 import kestrel.funds.FundsState;
 import kestrel.funds.Outbox;
-import kestrel.funds.Recorder;
+import kestrel.funds.changes.Recorder;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Reason;
 import kestrel.protocol.funds.Call;

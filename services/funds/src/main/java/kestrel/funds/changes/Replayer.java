@@ -1,0 +1,392 @@
+package kestrel.funds.changes;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.funds.FundsState;
+import kestrel.funds.Prefetch;
+import kestrel.funds.legacy.EarlierResendNotes.Sending;
+import kestrel.funds.retries.ResendCutoffs;
+import kestrel.funds.sessions.Sessions;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
+import kestrel.protocol.LaneRecord;
+import kestrel.protocol.MalformedException;
+import kestrel.protocol.Outcome;
+import kestrel.protocol.Phase;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.RequestOptions;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.Side;
+import kestrel.protocol.SliceReader;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.UnknownFormatException;
+import kestrel.protocol.ValueLimit;
+import kestrel.protocol.Venue;
+import kestrel.protocol.payout.PayoutRecord;
+import kestrel.state.Invariant;
+import kestrel.state.Lookahead;
+import kestrel.state.ReplicatedMachine.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the changes that a leader's {@link Recorder} wrote. It reads a group, fetches for it, and then makes them. */
+public final class Replayer {
+    private static final Reason[] REASONS = Reason.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private static final Side[] SIDES = Side.values();
+    private static final int MAX_DENIED = 1 << 24;
+
+    private final FundsState state;
+    private final Prefetch prefetch;
+    private final List<SliceReader> slices = new ArrayList<>();
+    /** By lane, for those that the batch at hand has used. */
+    private @Nullable SliceReader[] startedSlices = {};
+
+    private @Nullable RevocationCheck revocations;
+    private long resultStamp;
+    private final LadderChange ladderChange = new LadderChange();
+
+    // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
+    private final Change[] changes = new Change[Lookahead.GROUP];
+    private final long[] numbers = new long[Lookahead.GROUP * Change.MAX_NUMBERS];
+    private final Request[] requests =
+            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private final int[] prefetched = new int[Lookahead.GROUP];
+    private final Decoder blob = new Decoder();
+    private byte[] body = {};
+    private int changeCount;
+    private int numberAt;
+    private int requestAt;
+
+    public Replayer(FundsState state) {
+        this.state = state;
+        this.prefetch = new Prefetch(state);
+    }
+
+    public static Venue readVenue(Decoder in) {
+        int version = in.u8();
+        if (version != Change.FORMAT_VERSION) {
+            throw new UnknownFormatException("the funds state", version, Change.FORMAT_VERSION);
+        }
+        return Venue.read(in);
+    }
+
+    public void check(RevocationCheck check) {
+        revocations = check;
+    }
+
+    public void apply(Batch batch) {
+        Arrays.fill(startedSlices, null);
+        resultStamp = 0;
+        Decoder in = batch.body();
+        body = in.array();
+        while (in.hasRemaining()) {
+            if (changeCount == changes.length) {
+                flush();
+            }
+            int code = in.u8();
+            if (code >= Change.FIRST_SHARD_CODE) {
+                readAccepted(batch, code - Change.FIRST_SHARD_CODE);
+            } else {
+                read(Change.read(code, in), in, batch);
+            }
+        }
+        flush();
+    }
+
+    private void read(Change change, Decoder in, Batch batch) {
+        switch (change) {
+            case ACCEPTED -> readAccepted(batch, in.count());
+            case CONFIGURED -> {
+                flush();
+                state.configure(readVenue(in));
+            }
+            case CHUNK_STARTED -> {
+                flush();
+                int transfers = state.batches.open(in.text(), in.text());
+                String keyId = in.text();
+                if (revocations != null) {
+                    revocations.onChunk(transfers, keyId);
+                }
+            }
+            case OPERATED -> {
+                flush();
+                SliceReader slice = slice(batch, state.listing().transferLane());
+                Invariant.check(slice.next() == LaneRecord.OPERATION, "a batch's slices follow its body");
+                state.operate(slice.operated());
+            }
+            case TAPE_APPENDED, RENAMED -> {
+                numbers[numberAt++] = in.varint();
+                int start = in.offset();
+                in.skip(in.count());
+                numbers[numberAt++] = start;
+                numbers[numberAt++] = (long) in.offset() - start;
+                changes[changeCount++] = change;
+            }
+            case LADDER_CHANGED -> {
+                flush();
+                state.quotes.apply(ladderChange.readResult(in));
+            }
+            case PAYOUTS_READ -> {
+                flush();
+                state.readPayouts(PayoutRecord.read(in.blob()));
+            }
+            case REBOOKED -> {
+                flush();
+                state.rebook(in.varint(), nextTransfer(batch).asset);
+            }
+            case TRANSFERRED -> readTransfers(batch, in.count(), in.count());
+            default -> readNumbers(change, in);
+        }
+    }
+
+    private void readAccepted(Batch batch, int shard) {
+        Request request = requests[requestAt++];
+        SliceReader slice = slice(batch, shard);
+        while (slice.next(request) != LaneRecord.REQUEST) {
+            Invariant.check(slice.hasNext(), "a batch's slices follow its body");
+        }
+        changes[changeCount++] = Change.ACCEPTED;
+        prefetched[requestAt - 1] = prefetch.acceptance(request);
+    }
+
+    private void readTransfers(Batch batch, int transferBatch, int count) {
+        for (int i = 0; i < count; i++) {
+            if (changeCount == changes.length) {
+                flush();
+            }
+            Transfer transfer = nextTransfer(batch);
+            if (transfer.awaitsWitness) {
+                // Its payout has its row's number, which depends on the changes before it.
+                flush();
+            }
+            if (transfer.id != null) {
+                state.noteTransfer(transferBatch, transfer);
+            }
+            changes[changeCount++] = Change.TRANSFERRED;
+            numbers[numberAt++] = transferBatch;
+            numbers[numberAt++] = transfer.account;
+            numbers[numberAt++] = transfer.asset;
+            numbers[numberAt++] = transfer.units;
+            prefetch.transfer(transfer.account, transfer.asset);
+        }
+    }
+
+    private Transfer nextTransfer(Batch batch) {
+        SliceReader slice = slice(batch, state.listing().transferLane());
+        Invariant.check(slice.next() == LaneRecord.TRANSFER, "a batch's slices follow its body");
+        return slice.transfer;
+    }
+
+    private void readNumbers(Change change, Decoder in) {
+        int first = numberAt;
+        for (int i = 0; i < change.numbers; i++) {
+            numbers[numberAt++] = in.varint();
+        }
+        changes[changeCount++] = change;
+        switch (change) {
+            case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
+            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
+            case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
+            case FILLED -> prefetch.filledOrder((int) numbers[first]);
+            case POSTED -> prefetch.balance((int) numbers[first + 1]);
+            default -> {}
+        }
+    }
+
+    private void flush() {
+        prefetch.fetch();
+        numberAt = 0;
+        requestAt = 0;
+        for (int i = 0; i < changeCount; i++) {
+            make(changes[i]);
+        }
+        changeCount = 0;
+        numberAt = 0;
+        requestAt = 0;
+    }
+
+    private void make(Change change) {
+        switch (change) {
+            case ATTACHED -> state.sessions.attach(number(), number(), number());
+            case CLOSED -> state.sessions.close(count());
+            case EVICTED -> state.sessions.evict(count());
+            case FORGOTTEN -> state.sessions.forget(count(), number());
+            case ACCEPTED -> accept(requestAt++);
+            case DENIED -> deny(count(), number(), reason(), count());
+            case PROMPTED -> state.lanes.send(count());
+            case PHASE_NOTED -> state.notePhase(count(), code(Phase.values()), number());
+            case RESERVE_USED -> state.orders.useReserve(count());
+            case FILLED -> state.fill(count(), number(), number(), number());
+            case LEVEL_FILLED -> state.quotes.fill(count(), code(SIDES), number(), number(), number(), number());
+            case VALUE_LIMIT_SENT ->
+                state.quotes.onSent(new ValueLimit(number(), count(), number() != 0, number(), number()));
+            case VALUE_LIMIT_ANSWERED -> state.quotes.values.onSettingAnswered(number(), count(), count());
+            case VALUE_LIMIT_CHARGED -> state.quotes.values.charge(number(), count(), number());
+            case VALUE_COUNTED -> state.quotes.values.sums.count(number(), number(), number(), number());
+            case VALUE_COUNTED_IN_ANY_ORDER ->
+                state.quotes.values.sums.countInAnyOrder(number(), number(), number(), number(), number());
+            case FEE_COLLECTED -> state.collectFee(count(), count(), number());
+            case REBATED -> state.moveRebate(count(), number(), count(), Decoder.unzigzag(number()));
+            case RELEASED -> state.release(count(), number());
+            case ENDED -> {
+                int order = count();
+                state.end(order, state.usualRelease(order));
+            }
+            case ENDED_RELEASING -> state.end(count(), number());
+            case REPLACE_ENDED -> state.endReplace(count(), number() != 0, number(), number());
+            case STOP_PRICE_SET -> state.stops.set(count(), number());
+            case ORPHANED_REPLACE_ENDED -> state.endOrphanedReplace(count(), count(), number());
+            case RESULTS_APPLIED -> {
+                int shard = count();
+                resultStamp += Decoder.unzigzag(number());
+                state.lanes.applyResults(shard, resultStamp, count(), count());
+            }
+            case POSTED -> state.settle(count(), count(), Decoder.unzigzag(number()));
+            case LEDGER_APPLIED -> state.lanes.settle(count(), count());
+            case TRANSFERRED -> transfer(count(), number(), count(), number());
+            case TRANSFER_FAILED -> state.batches.failRow(count(), reason());
+            case ROW_REBOOKED -> state.batches.countRow(count());
+            case ROW_PASSED -> state.passRow(count());
+            case ROWS_DIGESTED -> state.batches.rows.setDigest(count(), number(), number(), number(), number());
+            case REPLACE_NOTED -> state.receipts.earlierNotes.noteReplace(count(), sending(), number() != 0);
+            case MASS_CANCEL_NOTED ->
+                state.receipts.earlierNotes.noteMassCancel(
+                        number(), (int) Decoder.unzigzag(number()), sending(), number() != 0, number());
+            case MASS_CANCEL_FORGOTTEN -> state.receipts.earlierNotes.forget(count());
+            case SEQUENCE_NOTED ->
+                state.receipts.cutoffs.noteSequence(ResendCutoffs.ANY_KEY, number(), number(), number());
+            case KEYS_SEQUENCE_NOTED -> state.receipts.cutoffs.noteSequence(number(), number(), number(), number());
+            case CUTOFF_NOTED ->
+                state.receipts.cutoffs.noteMassCancel(
+                        number(), number(), (int) Decoder.unzigzag(number()), number(), number());
+            case HISTORY_SERVED -> state.receipts.serveHistory(number(), number());
+            case CLEARED -> state.clearings.end(number());
+            case ROOM_RECEIVED -> state.balances.addRoom(count(), number());
+            case REVERSAL_ENDED -> state.endReversal(number() != 0);
+            case DECIDED -> state.decisions.remember(number(), number(), number());
+
+            case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
+            case RECEIPT_KEPT ->
+                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
+            case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
+            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
+            case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
+            case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
+            case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
+            case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
+            case RECEIPTS_DATED -> state.receipts.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
+            case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
+            case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
+            case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
+            case TIMER_BOUND -> state.fences.bind(count(), number());
+            case FENCE_RAISED -> state.fences.raise(count(), number());
+            case FENCE_LIFTED -> state.fences.lift(count());
+            case KEY_NUMBERED -> state.keyNumbers.give(count(), number());
+            case KEY_NUMBER_FREED -> state.keyNumbers.free(count());
+            case TIMER_STOPPED -> state.timers.stop(count());
+            case TAPE_OPENED -> state.sessionStores.open(number(), number(), number());
+            case TAPE_APPENDED -> state.sessionStores.append(count(), blob().blob(blob));
+            case RENAMED -> state.rename(count(), RequestOptions.readLabel(blob()));
+            case TAPE_SEALED -> state.sessionStores.seal(count(), number());
+            case TAPE_CLAIMED -> state.sessionStores.setClaim(count(), number());
+            case CALL_COUNTED -> state.callCounts.add(number(), number(), number());
+            case TAPE_USED -> state.sessionStores.noteUse(count(), number(), number() != 0);
+            case TAPE_EVICTED -> state.sessionStores.evict(count());
+            case TAPE_REMOVED -> state.sessionStores.remove(count());
+            case QUOTER_CHARGED -> state.shares.chargeQuoter(number());
+            case ACCOUNT_CHARGED -> state.balanceShares.chargeAccount(number());
+            case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
+            case ORDER_CHARGED -> state.charge(count(), number());
+            case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
+            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED ->
+                throw Invariant.broken(change + " is made as it is read");
+        }
+    }
+
+    private void accept(int index) {
+        Request request = requests[index];
+        state.accept(request, state.subjectOf(request, prefetch.likelySubject(request, prefetched[index])));
+        if (revocations != null) {
+            revocations.onAccepted(request);
+        }
+    }
+
+    private void transfer(int batch, long account, int asset, long units) {
+        state.transfer(batch, account, asset, units);
+        if (revocations != null) {
+            revocations.onTransfer(batch, account, units);
+        }
+    }
+
+    private void answerMassCancel(int session, long number, int removals) {
+        state.sessions.remember(session, number, Sessions.accepted(removals));
+        if (revocations != null) {
+            revocations.onMassCancel(session);
+        }
+    }
+
+    private void deny(int session, long firstNumber, Reason reason, int count) {
+        if (count > MAX_DENIED) {
+            throw new MalformedException("a batch denies more requests than it could have taken");
+        }
+        for (int i = 0; i < count; i++) {
+            state.sessions.remember(session, firstNumber + i, Sessions.denied(reason));
+        }
+    }
+
+    private long number() {
+        return numbers[numberAt++];
+    }
+
+    /** With its length. */
+    private Decoder blob() {
+        return blob.wrap(body, count(), count());
+    }
+
+    private int count() {
+        return Decoder.toCount(number());
+    }
+
+    private Reason reason() {
+        return code(REASONS);
+    }
+
+    private Sending sending() {
+        return new Sending(number(), number(), number(), Decoder.unzigzag(number()), number());
+    }
+
+    private <E extends Enum<E>> E code(E[] values) {
+        int code = count();
+        if (code >= values.length) {
+            throw new MalformedException("unknown reason or outcome " + code);
+        }
+        return values[code];
+    }
+
+    /** Passes over listings, which are for the lanes alone. */
+    private SliceReader slice(Batch batch, int lane) {
+        SliceReader started = lane < startedSlices.length ? startedSlices[lane] : null;
+        SliceReader slice = started != null ? started : startSlice(batch, lane);
+        while (slice.isAtPair()) {
+            slice.next();
+        }
+        return slice;
+    }
+
+    private SliceReader startSlice(Batch batch, int lane) {
+        Decoder bytes = batch.slice(lane);
+        while (slices.size() <= lane) {
+            slices.add(new SliceReader());
+            startedSlices = Arrays.copyOf(startedSlices, slices.size());
+        }
+        SliceReader slice = slices.get(lane).wrap(bytes);
+        startedSlices[lane] = slice;
+        return slice;
+    }
+}

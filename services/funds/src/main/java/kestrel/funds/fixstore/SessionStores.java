@@ -1,0 +1,198 @@
+package kestrel.funds.fixstore;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.stream.IntStream;
+import kestrel.protocol.Bytes;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
+import kestrel.state.LongArray;
+import kestrel.state.Lookahead;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+
+/** The session stores, by key and name. Their bytes lie in blocks, found by the session store's slot and the block's number. */
+public final class SessionStores {
+    private static final int BLOCK_WORDS = 64;
+    private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
+
+    private static final int WRITER = 0;
+    private static final int GENERATION = 1;
+    private static final int START = 2;
+    private static final int SEALED = 3;
+    private static final int END = 4;
+
+    private static final int USED_MICROS = 0;
+    private static final int IDLE = 1;
+
+    private final RecordTable sessionStores;
+    private final RecordTable blocks;
+    private final Lookahead lookahead;
+    /** By the session store's slot. All zero for a session store that no gateway has opened since release 0.2.0. */
+    private final LongArray uses;
+
+    private final RecordTable keysWithLosses;
+    /** By the session store's slot, the length up to which room is kept for it. */
+    private final LongArray claims;
+
+    public SessionStores(Memory memory) {
+        sessionStores = memory.newTable(END + 1);
+        blocks = memory.newTable(BLOCK_WORDS);
+        lookahead = new Lookahead(blocks);
+        uses = memory.addedIn(Rulebook.V0_3).newArray(IDLE + 1);
+        keysWithLosses = memory.addedIn(Rulebook.V0_3).newTable(1);
+        claims = memory.addedIn(Rulebook.V0_6_0).newArray();
+    }
+
+    public int size() {
+        return sessionStores.size();
+    }
+
+    public long bytes() {
+        return (long) blocks.size() * BLOCK_BYTES;
+    }
+
+    public int find(long keyTag, long name) {
+        return sessionStores.find(keyTag, name);
+    }
+
+    public IntStream slots() {
+        return IntStream.range(1, sessionStores.slotLimit()).filter(sessionStores::inUse);
+    }
+
+    public long keyTag(int sessionStore) {
+        return sessionStores.keyA(sessionStore);
+    }
+
+    public long writer(int sessionStore) {
+        return sessionStores.get(sessionStore, WRITER);
+    }
+
+    public long generation(int sessionStore) {
+        return sessionStores.get(sessionStore, GENERATION);
+    }
+
+    public long start(int sessionStore) {
+        return sessionStores.get(sessionStore, START);
+    }
+
+    public long end(int sessionStore) {
+        return sessionStores.get(sessionStore, END);
+    }
+
+    public long length(int sessionStore) {
+        return end(sessionStore) - start(sessionStore);
+    }
+
+    public long claim(int sessionStore) {
+        return claims.get(sessionStore);
+    }
+
+    public void setClaim(int sessionStore, long bytes) {
+        claims.set(sessionStore, bytes);
+    }
+
+    /** The room that is kept for it beyond its length. */
+    public long keptBytes(int sessionStore) {
+        return Math.max(0, claim(sessionStore) - length(sessionStore));
+    }
+
+    public long usedMicros(int sessionStore) {
+        return uses.get(sessionStore, USED_MICROS);
+    }
+
+    public boolean isIdle(int sessionStore) {
+        return uses.get(sessionStore, IDLE) != 0;
+    }
+
+    public boolean hasLostSessionStores(long keyTag) {
+        return keysWithLosses.find(keyTag, 0) != NONE;
+    }
+
+    public long sealed(int sessionStore) {
+        return sessionStores.get(sessionStore, SEALED);
+    }
+
+    public void noteUse(int sessionStore, long micros, boolean idle) {
+        uses.set(sessionStore, USED_MICROS, micros);
+        uses.set(sessionStore, IDLE, idle ? 1 : 0);
+    }
+
+    public void evict(int sessionStore) {
+        keysWithLosses.findOrInsert(keyTag(sessionStore), 0);
+        remove(sessionStore);
+    }
+
+    public int open(long keyTag, long name, long writer) {
+        int sessionStore = sessionStores.findOrInsert(keyTag, name);
+        sessionStores.set(sessionStore, WRITER, writer);
+        sessionStores.set(sessionStore, GENERATION, generation(sessionStore) + (writer | 1));
+        long sealed = sessionStores.get(sessionStore, SEALED);
+        removeBlocks(sessionStore, Math.ceilDiv(sealed, BLOCK_BYTES), Math.ceilDiv(end(sessionStore), BLOCK_BYTES));
+        sessionStores.set(sessionStore, END, sealed);
+        return sessionStore;
+    }
+
+    /** Does not consume {@code bytes}. */
+    public void append(int sessionStore, Decoder bytes) {
+        long position = end(sessionStore);
+        for (int from = bytes.offset(), limit = from + bytes.remaining(); from < limit; ) {
+            int block = blocks.findOrInsert(sessionStore, position / BLOCK_BYTES);
+            do {
+                blocks.set(block, wordOf(position), Bytes.getLong(bytes.array(), from));
+                from += Long.BYTES;
+                position += Long.BYTES;
+            } while (from < limit && position % BLOCK_BYTES != 0);
+        }
+        sessionStores.set(sessionStore, END, position);
+    }
+
+    public void seal(int sessionStore, long start) {
+        sessionStores.set(sessionStore, SEALED, end(sessionStore));
+        if (start > start(sessionStore)) {
+            removeBlocks(sessionStore, start(sessionStore) / BLOCK_BYTES, start / BLOCK_BYTES);
+            sessionStores.set(sessionStore, START, start);
+        }
+    }
+
+    public void read(int sessionStore, long from, long to, Encoder out) {
+        int block = NONE;
+        for (long position = from; position < to; position += Long.BYTES) {
+            if (block == NONE || position % BLOCK_BYTES == 0) {
+                block = blocks.find(sessionStore, position / BLOCK_BYTES);
+            }
+            out.i64(blocks.get(block, wordOf(position)));
+        }
+    }
+
+    public void remove(int sessionStore) {
+        removeBlocks(sessionStore, start(sessionStore) / BLOCK_BYTES, Math.ceilDiv(end(sessionStore), BLOCK_BYTES));
+        sessionStores.remove(sessionStore);
+        if (claim(sessionStore) != 0) {
+            setClaim(sessionStore, 0);
+        }
+    }
+
+    private void removeBlocks(int sessionStore, long first, long limit) {
+        for (long number = first; number < limit; number++) {
+            if ((number - first) % Lookahead.GROUP == 0) {
+                prefetch(sessionStore, number, limit);
+            }
+            blocks.remove(blocks.find(sessionStore, number));
+        }
+    }
+
+    private void prefetch(int sessionStore, long first, long limit) {
+        for (long number = first; number < Math.min(limit, first + Lookahead.GROUP); number++) {
+            lookahead.addKey(sessionStore, number);
+        }
+        lookahead.fetchBuckets();
+        lookahead.fetchRecords();
+        lookahead.clear();
+    }
+
+    private static int wordOf(long position) {
+        return (int) (position % BLOCK_BYTES) / Long.BYTES;
+    }
+}

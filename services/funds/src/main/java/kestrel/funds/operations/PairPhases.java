@@ -1,0 +1,46 @@
+package kestrel.funds.operations;
+
+import kestrel.protocol.Phase;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+
+/** Each pair's {@link Phase}, as its shard last reported it. */
+public final class PairPhases {
+    private static final int PHASE = 0;
+    private static final int PAUSE_END = 1;
+    /** Of the venue, when the report came. */
+    private static final int VERSION = 2;
+
+    private static final Phase[] PHASES = Phase.values();
+
+    private final LongArray rows;
+
+    public PairPhases(Memory memory) {
+        rows = memory.newArray(VERSION + 1);
+    }
+
+    public void set(int pair, Phase phase, long pauseEndMicros, long venueVersion) {
+        rows.set(pair, PHASE, phase.ordinal());
+        rows.set(pair, PAUSE_END, pauseEndMicros);
+        rows.set(pair, VERSION, venueVersion);
+    }
+
+    public Phase of(int pair) {
+        return PHASES[(int) rows.get(pair, PHASE)];
+    }
+
+    /** Zero in a halt. */
+    public long pauseEndMicros(int pair) {
+        return of(pair) == Phase.BREAKER ? runningPauseEndMicros(pair) : 0;
+    }
+
+    /** Also of a pause that runs on in a halt. */
+    public long runningPauseEndMicros(int pair) {
+        return rows.get(pair, PAUSE_END);
+    }
+
+    /** False once an operator has done anything, since that may have ended the pause. The shard then judges. */
+    public boolean isSurelyPaused(int pair, long nowMicros, long venueVersion) {
+        return nowMicros < pauseEndMicros(pair) && rows.get(pair, VERSION) == venueVersion;
+    }
+}

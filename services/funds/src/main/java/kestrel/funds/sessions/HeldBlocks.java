@@ -1,0 +1,34 @@
+package kestrel.funds.sessions;
+
+import java.util.BitSet;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Which blocks of answers each session holds, so that forgetting costs what is there, however far apart a client's numbers are.
+ * It is not part of the replicated state.
+ */
+final class HeldBlocks {
+    /** A ring of more blocks than one session's window spans. */
+    private static final int MASK = (1 << 13) - 1;
+
+    private final Int2ObjectHashMap<BitSet> rings = new Int2ObjectHashMap<>();
+
+    void add(int session, long block) {
+        rings.computeIfAbsent(session, _ -> new BitSet()).set((int) block & MASK);
+    }
+
+    void remove(int session, long block) {
+        rings.get(session).clear((int) block & MASK);
+    }
+
+    /** The first from a block that is not above any that the session holds, or the largest long. */
+    long first(int session, long from) {
+        BitSet ring = rings.get(session);
+        if (ring == null || ring.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        int start = (int) from & MASK;
+        int bit = ring.nextSetBit(start);
+        return from + (((bit < 0 ? ring.nextSetBit(0) : bit) - start) & MASK);
+    }
+}

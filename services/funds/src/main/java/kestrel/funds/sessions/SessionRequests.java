@@ -1,0 +1,387 @@
+package kestrel.funds.sessions;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import kestrel.funds.Caller;
+import kestrel.funds.FundsState;
+import kestrel.funds.Outbox;
+import kestrel.funds.Prefetch;
+import kestrel.funds.Waiters;
+import kestrel.funds.changes.Recorder;
+import kestrel.funds.orders.Admission;
+import kestrel.funds.orders.FastPath;
+import kestrel.funds.orders.KeyOrders;
+import kestrel.funds.orders.RequestQueues;
+import kestrel.funds.shares.Capacity;
+import kestrel.funds.shares.Throttle;
+import kestrel.protocol.Decoder;
+import kestrel.protocol.Quotes;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.funds.Reply.Attached.Status;
+import kestrel.protocol.funds.RequestRun;
+import kestrel.state.Lookahead;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Attaches, fences and evicts sessions, and lets through only the requests of each one's latest attach. */
+public final class SessionRequests {
+    private final Sessions sessions;
+    private final Fences fences;
+    private final KeyOrders keyOrders;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Admission admission;
+    private final FastPath straightPath;
+    private final RequestQueues queues;
+    private final Capacity capacity;
+    private final Int2ObjectHashMap<Attachment> attachments = new Int2ObjectHashMap<>();
+
+    private final RequestRun reader = new RequestRun();
+    private final Run[] runs = Stream.generate(Run::new).limit(Lookahead.GROUP).toArray(Run[]::new);
+    private final Request[] group =
+            Stream.generate(Request::new).limit(Lookahead.GROUP).toArray(Request[]::new);
+    private final int[] prefetched = new int[Lookahead.GROUP];
+    private final Prefetch prefetch;
+    private final AnswerRoom answerRoom;
+    private int runCount;
+    private int requestCount;
+
+    /** Whether {@link FastPath#canUseFastPath} holds for the rest of the group. */
+    private boolean canUseFastPath;
+
+    /** A run of requests, or the part of it that is in the group. */
+    private static final class Run {
+        final Envelope sender = new Envelope();
+        int origin;
+        long session;
+        long epoch;
+        long answeredUpTo;
+        int end;
+        boolean isDropped;
+        /** Cancels that go ahead of their message. */
+        boolean isEarly;
+    }
+
+    public SessionRequests(
+            FundsState state,
+            Recorder recorder,
+            Outbox outbox,
+            Admission admission,
+            RequestQueues queues,
+            KeyOrders keyOrders,
+            Capacity capacity,
+            Waiters waiters) {
+        this.keyOrders = keyOrders;
+        this.fences = state.fences;
+        this.sessions = state.sessions;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.admission = admission;
+        straightPath = admission.straightPath;
+        this.queues = queues;
+        this.capacity = capacity;
+        this.prefetch = new Prefetch(state);
+        answerRoom = new AnswerRoom(sessions, recorder, capacity, waiters, this::sendBack);
+    }
+
+    public void attach(Caller caller, Envelope sender, Throttle throttle, Call.Attach attach) {
+        long keyTag = sender.keyTag();
+        int slot = sessions.find(keyTag, attach.session());
+        Status status = Status.ATTACHED;
+        if (slot == NONE && attach.resuming()) {
+            status = Status.UNKNOWN_SESSION;
+        } else if (slot == NONE || attach.epoch() > sessions.epoch(slot)) {
+            while (slot == NONE && sessions.size() >= capacity.limits().sessions()) {
+                evict(sessions.evictions.victimForSession(keyTag, attachments::containsKey));
+            }
+            tellDisplaced(slot, caller);
+            slot = recorder.attach(keyTag, attach.session(), attach.epoch());
+            keyOrders.onAttached(slot, keyTag);
+            detach(slot);
+            attachments.put(
+                    slot, new Attachment(caller, attach, sessions.shortNumber(slot), throttle, sender.openOrders));
+            tellOfFence(slot);
+        } else if (attachment(slot, caller.origin(), caller.connection(), attach.epoch()) == null) {
+            status = Status.STALE_EPOCH;
+        }
+        reply(caller, attach.session(), attach.epoch(), slot, status);
+    }
+
+    public void close(Caller caller, long keyTag, Call.Close close) {
+        int slot = sessions.find(keyTag, close.session());
+        if (attachment(slot, caller.origin(), caller.connection(), close.epoch()) == null) {
+            replyDropped(caller, close.session(), close.epoch(), slot);
+        } else {
+            detach(slot);
+            recorder.close(slot);
+            reply(caller, close.session(), close.epoch(), slot, Status.CLOSED);
+        }
+    }
+
+    /** Whether a call that names this session, or zero for none, comes from another connection than its latest attach. */
+    public boolean isDisplaced(Caller caller, long sessionId) {
+        int slot = sessionId == 0 ? NONE : sessions.find(caller.keyTag(), sessionId);
+        return slot != NONE && attachment(slot, caller.origin(), caller.connection(), sessions.epoch(slot)) == null;
+    }
+
+    /** For a timer that has fired. See {@link Fences}. */
+    public void fence(long keyTag, long sessionId, long account) {
+        int slot = sessionId == 0 ? NONE : sessions.find(keyTag, sessionId);
+        if (slot != NONE) {
+            recorder.raiseFence(slot, account);
+            tellOfFence(slot);
+        }
+    }
+
+    public void liftFence(Caller caller, long keyTag, Call.LiftFence lift) {
+        int slot = sessions.find(keyTag, lift.session());
+        if (attachment(slot, caller.origin(), caller.connection(), lift.epoch()) != null
+                && lift.firings() != 0
+                && lift.firings() == fences.firings(slot)) {
+            recorder.liftFence(slot);
+        }
+    }
+
+    /** Drops what the caller's session has waiting, and what it sends until it attaches again. */
+    public void interrupt(Caller caller, long keyTag, long session, long epoch) {
+        int slot = sessions.find(keyTag, session);
+        if (attachment(slot, caller.origin(), caller.connection(), epoch) != null) {
+            detach(slot);
+            replyDropped(caller, session, epoch, slot);
+        }
+    }
+
+    /** Drops what the key's sessions have waiting. Their clients attach again, and resend it. */
+    public void detachKey(long keyTag) {
+        for (Attachment attachment : new ArrayList<>(attachments.values())) {
+            int slot = attachment.slot();
+            if (sessions.find(keyTag, attachment.sessionId) == slot) {
+                sendBack(slot);
+            }
+        }
+    }
+
+    /** The envelope to read the next message into. A run that waits in the group keeps it. */
+    public Envelope nextEnvelope() {
+        return runs[runCount].sender;
+    }
+
+    /** Takes the run after {@link #nextEnvelope}. Runs are often short, so several are decided together, by {@link #flush}. */
+    public void onRequests(int origin, Decoder message, boolean isEarly) {
+        reader.readHeader(message);
+        Run run = runs[runCount++];
+        run.origin = origin;
+        run.session = reader.session;
+        run.epoch = reader.epoch;
+        run.answeredUpTo = reader.answeredUpTo;
+        run.isDropped = false;
+        run.isEarly = isEarly;
+        while (true) {
+            while (requestCount < group.length && reader.next(message, group[requestCount])) {
+                prefetched[requestCount] = prefetch.decision(group[requestCount]);
+                requestCount++;
+            }
+            run.end = requestCount;
+            if (!message.hasRemaining()) {
+                break;
+            }
+            int place = runCount - 1;
+            flush();
+            runs[place] = runs[0];
+            runs[runCount++] = run;
+        }
+        if (runCount == runs.length) {
+            flush();
+        }
+    }
+
+    /** Decides the requests taken so far. The leader must call it before it does anything else with the state. */
+    public void flush() {
+        if (runCount > 0) {
+            prefetch.fetch();
+            canUseFastPath = straightPath.canUseFastPath(requestCount);
+            for (int i = 0; i < runCount; i++) {
+                decide(runs[i], i == 0 ? 0 : runs[i - 1].end);
+            }
+            runCount = 0;
+            requestCount = 0;
+        }
+    }
+
+    /** Counts a shard's work against the rate of the session's key, if the session is still attached. */
+    public void chargeRows(int shortNumber, int rows) {
+        Attachment from = attachments.get(Sessions.slotOf(shortNumber));
+        if (from != null && from.shortNumber == shortNumber) {
+            from.throttle.chargeRows(Throttle.Kind.ORDER, rows);
+        }
+    }
+
+    public void evictAll() {
+        sessions.slots().forEach(this::evict);
+    }
+
+    public void onOriginClosed(int origin) {
+        for (var each = attachments.values().iterator(); each.hasNext(); ) {
+            Attachment attachment = each.next();
+            if (attachment.caller.origin() == origin) {
+                attachment.ended = true;
+                each.remove();
+            }
+        }
+    }
+
+    private void decide(Run run, int first) {
+        long keyTag = run.sender.keyTag();
+        int slot = sessions.find(keyTag, run.session);
+        Attachment from = attachment(slot, run.origin, run.sender.connection, run.epoch);
+        if (run.isEarly) {
+            decideEarly(from, run, first);
+            return;
+        }
+        if (from == null) {
+            if (!run.isDropped) {
+                run.isDropped = true;
+                replyDropped(Caller.of(run.origin, run.sender), run.session, run.epoch, slot);
+            }
+            return;
+        }
+        run.answeredUpTo = Math.min(run.answeredUpTo, sessions.highest(slot));
+        if (sessions.wouldFreeBlock(slot, run.answeredUpTo)) {
+            recorder.forget(slot, run.answeredUpTo);
+        }
+        if (!answerRoom.admits(from, run.end - first)) {
+            run.isDropped = true;
+            return;
+        }
+        admission.count(from, run.end - first);
+        // Numbers rise within a run. Behind a backlog they are below the highest, which cancels have raised by going
+        // ahead.
+        long highest = sessions.highest(slot);
+        straightPath.startRun(run.sender);
+        boolean isFenced = fences.firings(slot) != 0;
+        for (int i = first; i < run.end; i++) {
+            Request request = group[i];
+            if (from.wasTakenEarly(request.number)) {
+                continue;
+            }
+            boolean isNew = request.number > highest || sessions.isUnanswered(slot, request.number);
+            if (!canUseFastPath || !isNew || isFenced || !goesStraight(from, request, i)) {
+                onRequest(from, run.sender, request);
+                canUseFastPath = canUseFastPath && straightPath.canUseFastPath(requestCount - i);
+            }
+        }
+        answerRoom.enforceLimit(keyTag);
+    }
+
+    /** Those that their session does not allow to go ahead are left for their turn. */
+    private void decideEarly(@Nullable Attachment from, Run run, int first) {
+        // A number that is further on would make funds forget answers that are still to be given.
+        for (int i = first;
+                from != null
+                        && from.hold == null
+                        && i < run.end
+                        && group[i].number - run.answeredUpTo <= RequestRun.WINDOW;
+                i++) {
+            from.noteTakenEarly(group[i].number);
+            onRequest(from, run.sender, group[i]);
+        }
+    }
+
+    private boolean goesStraight(Attachment from, Request request, int index) {
+        return queues.isClearFor(from, request.account)
+                && prefetch.isIdFree(request, index)
+                && straightPath.accepts(from, request, prefetch.likelySubject(request, prefetched[index]));
+    }
+
+    private void onRequest(Attachment from, Envelope sender, Request request) {
+        if (admission.repeatAnswer(from, request)) {
+            return;
+        }
+        admission.onArrival(from, request);
+        Reason fault = admission.fault(sender, request);
+        if (fault == null && fences.stops(from.slot(), request.account) && !request.cancels() && !request.isRetry()) {
+            fault = Reason.TIMER_FIRED;
+        }
+        // Resends are free.
+        if (fault == null && from.throttle.hasLimit() && admission.isRepeat(request)) {
+            fault = Reason.REPEATED;
+        }
+        request.pastRate = fault == null && !from.throttle.admits(request);
+        if (request.pastRate && request.placesLevels()) {
+            request.pastRate = !from.throttle.admits(Quotes.fail(request, Reason.RATE_LIMITED));
+        }
+        if (request.pastRate && admission.reserveFor(request) == NONE) {
+            fault = Reason.RATE_LIMITED;
+        }
+        if (fault == null) {
+            queues.submit(from, request);
+        } else {
+            admission.deny(from, request, fault);
+        }
+    }
+
+    private @Nullable Attachment attachment(int slot, int origin, long connection, long epoch) {
+        Attachment latest = attachments.get(slot);
+        return latest != null && latest.caller.isAt(origin, connection) && epoch == sessions.epoch(slot)
+                ? latest
+                : null;
+    }
+
+    /** It might otherwise learn only from its next request. */
+    private void tellDisplaced(int slot, Caller successor) {
+        Attachment earlier = attachments.get(slot);
+        if (earlier != null && !earlier.caller.isAt(successor.origin(), successor.connection())) {
+            reply(earlier.caller, earlier.sessionId, sessions.epoch(slot), slot, Status.STALE_EPOCH);
+        }
+    }
+
+    private void tellOfFence(int slot) {
+        Attachment to = attachments.get(slot);
+        if (to != null && fences.firings(slot) != 0) {
+            outbox.reply(to.caller, new Reply.Fenced(sessions.epoch(slot), fences.firings(slot)));
+        }
+    }
+
+    private void evict(int slot) {
+        detach(slot);
+        if (fences.firings(slot) != 0) {
+            recorder.liftFence(slot);
+        }
+        recorder.evict(slot);
+    }
+
+    /** Drops what the session has waiting, if it is attached. Its client attaches again, and resends that. */
+    private void sendBack(int slot) {
+        Attachment attachment = attachments.get(slot);
+        if (attachment != null) {
+            detach(slot);
+            replyDropped(attachment.caller, attachment.sessionId, sessions.epoch(slot), slot);
+        }
+    }
+
+    private void detach(int slot) {
+        Attachment attachment = attachments.remove(slot);
+        if (attachment != null) {
+            attachment.ended = true;
+        }
+    }
+
+    private void replyDropped(Caller caller, long session, long epoch, int slot) {
+        Status status = Status.UNKNOWN_SESSION;
+        if (slot != NONE) {
+            status = epoch < sessions.epoch(slot) ? Status.STALE_EPOCH : Status.NOT_ATTACHED;
+        }
+        reply(caller, session, epoch, slot, status);
+    }
+
+    private void reply(Caller caller, long session, long epoch, int slot, Status status) {
+        outbox.reply(
+                caller, new Reply.Attached(session, epoch, status, sessions.shortNumber(slot), sessions.highest(slot)));
+    }
+}

@@ -1,0 +1,158 @@
+package kestrel.funds.shares;
+
+import static kestrel.state.RecordTable.NONE;
+
+import kestrel.funds.orders.Orders;
+import kestrel.protocol.Rulebook;
+import kestrel.state.LongArray;
+import kestrel.state.Memory;
+import kestrel.state.RecordTable;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Keeps one key from filling the table of orders, that of their notes, those of quoters and value limits, or the matching processes' room. The first half of each is open to all, and
+ * costs no counting. An order beyond it is charged to its key, which may hold three for each place that is still free.
+ * That would let a few keys fill it together, so the last part is shared out equally.
+ */
+public final class OrderShares {
+    private static final int HELD_PER_FREE = 3;
+
+    private static final int EQUAL_PART = 16;
+    /** So that keys which are issued later find their shares too. */
+    private static final int LEAST_KEYS = 256;
+
+    private static final int ORDERS = 0;
+    private static final int NOTES = 1;
+
+    private final RecordTable keys;
+    /** For each order's slot, that of the key to which it is charged. */
+    private final LongArray owners;
+
+    /** The places that are charged to each key on each shard. No snapshot holds them, so a load must {@link #recount}. */
+    private final Long2LongHashMap shardOrders = new Long2LongHashMap(0);
+
+    private final Long2LongHashMap shardNotes = new Long2LongHashMap(0);
+
+    /** By key, how many quoters it has been charged for. Those stay for good. */
+    private final RecordTable quoters;
+
+    private int keyCount = LEAST_KEYS;
+
+    private final Orders orders;
+
+    public OrderShares(Memory memory, Orders orders) {
+        this.orders = orders;
+        keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
+        owners = memory.addedIn(Rulebook.V0_3).newArray();
+        quoters = memory.addedIn(Rulebook.V0_6).newTable(1);
+    }
+
+    public void setKeyCount(int count) {
+        keyCount = Math.max(LEAST_KEYS, 2 * count);
+    }
+
+    public static boolean isCounted(long size, long limit) {
+        return size >= limit / 2;
+    }
+
+    public boolean allowsOrder(long keyTag, int size, int limit) {
+        return !isCounted(size, limit) || allows(held(keyTag, ORDERS), size, limit);
+    }
+
+    public boolean allowsNote(long keyTag, int size, int limit) {
+        return !isCounted(size, limit) || allows(held(keyTag, NOTES), size, limit);
+    }
+
+    public boolean allowsQuoter(long keyTag, int size, int limit) {
+        return !isCounted(size, limit) || allows(quoters.get(quoters.find(keyTag, 0), 0), size, limit);
+    }
+
+    public boolean allowsValueLimit(long held, int size, int limit) {
+        return !isCounted(size, limit) || allows(held, size, limit);
+    }
+
+    public void chargeQuoter(long keyTag) {
+        quoters.add(quoters.findOrInsert(keyTag, 0), 0, 1);
+    }
+
+    /** Of the matching process with these shards, where orders and notes share one room. */
+    boolean allowsBytes(long keyTag, int[] shards, long bytes, long limit) {
+        if (!isCounted(bytes, limit)) {
+            return true;
+        }
+        int key = keys.find(keyTag, 0);
+        long held = 0;
+        for (int shard : shards) {
+            held += BookRoom.bytes(shardOrders.get(onShard(key, shard)), shardNotes.get(onShard(key, shard)));
+        }
+        return allows(held, bytes, limit);
+    }
+
+    boolean allowsOrderOn(int shard, long keyTag, long size, long limit) {
+        return !isCounted(size, limit) || allows(shardOrders.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
+    }
+
+    boolean allowsNoteOn(int shard, long keyTag, long size, long limit) {
+        return !isCounted(size, limit) || allows(shardNotes.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
+    }
+
+    public void charge(int order, long keyTag, int shard, boolean noted) {
+        int key = keys.findOrInsert(keyTag, 0);
+        keys.add(key, ORDERS, orders.places(order));
+        keys.add(key, NOTES, noted ? 1 : 0);
+        owners.set(order, key);
+        addPlaces(key, shard, noted, orders.places(order));
+    }
+
+    public void recount(int order, int shard, boolean noted) {
+        int key = ownerOf(order);
+        if (key != NONE) {
+            addPlaces(key, shard, noted, orders.places(order));
+        }
+    }
+
+    public void onEnded(int order, int shard, boolean noted) {
+        int key = ownerOf(order);
+        if (key != NONE) {
+            addPlaces(key, shard, noted, -orders.places(order));
+            owners.set(order, NONE);
+            keys.add(key, NOTES, noted ? -1 : 0);
+            if (keys.add(key, ORDERS, -orders.places(order)) == 0) {
+                keys.remove(key);
+            }
+        }
+    }
+
+    private int ownerOf(int order) {
+        return keys.size() == 0 ? NONE : (int) owners.get(order);
+    }
+
+    private void addPlaces(int key, int shard, boolean noted, int places) {
+        add(shardOrders, onShard(key, shard), places);
+        add(shardNotes, onShard(key, shard), noted ? places : 0);
+    }
+
+    private static void add(Long2LongHashMap counts, long at, int places) {
+        long count = counts.get(at) + places;
+        if (count == 0) {
+            counts.remove(at);
+        } else {
+            counts.put(at, count);
+        }
+    }
+
+    private static long onShard(int key, int shard) {
+        return (long) key << Integer.SIZE | shard;
+    }
+
+    private long held(long keyTag, int field) {
+        return keys.get(keys.find(keyTag, 0), field);
+    }
+
+    boolean allows(long held, long size, long limit) {
+        long equalPart = limit / EQUAL_PART;
+        return size < limit - equalPart
+                ? held < HELD_PER_FREE * (limit - size)
+                : size < limit && held < Math.max(1, equalPart / keyCount);
+    }
+}

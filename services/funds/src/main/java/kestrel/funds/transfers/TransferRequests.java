@@ -1,0 +1,399 @@
+package kestrel.funds.transfers;
+
+import static kestrel.state.RecordTable.NONE;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import kestrel.funds.Caller;
+import kestrel.funds.FundsState;
+import kestrel.funds.Outbox;
+import kestrel.funds.Prefetch;
+import kestrel.funds.Waiters;
+import kestrel.funds.changes.Recorder;
+import kestrel.funds.payouts.HeldAnswers;
+import kestrel.funds.payouts.PayoutRecorder;
+import kestrel.funds.results.Barriers;
+import kestrel.funds.shares.Capacity;
+import kestrel.protocol.Key;
+import kestrel.protocol.Reason;
+import kestrel.protocol.Transfer;
+import kestrel.protocol.funds.Call;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.protocol.funds.Envelope;
+import kestrel.protocol.funds.Reply;
+import kestrel.protocol.operate.RetireBatch.Digest;
+import kestrel.protocol.payout.PayoutWitness;
+import kestrel.state.LeaderContext;
+import kestrel.state.Lookahead;
+import kestrel.state.RetiredBatches;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies chunks of transfers in order of arrival, but for those that wait for results, which hold up only their own batch. A final reason is logged as its row's result. A
+ * retryable one fails the call and leaves the row undecided, for a rerun to go on from.
+ */
+public final class TransferRequests {
+    private static final int MAX_CHUNKS = 8 * Call.Transfers.MAX_IN_FLIGHT;
+
+    private final FundsState state;
+    private final LeaderContext context;
+    private final Recorder recorder;
+    private final Outbox outbox;
+    private final Barriers barriers;
+    private final Waiters waiters;
+    private final Capacity capacity;
+    private final DepositRoom room;
+    private final BatchKeeper keeper;
+    private final RowDigests digests;
+    private final PayoutRecorder payouts;
+    private final HeldAnswers heldAnswers;
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final Transfer transfer = new Transfer();
+    private final Prefetch prefetch;
+
+    public TransferRequests(
+            FundsState state,
+            LeaderContext context,
+            Recorder recorder,
+            Outbox outbox,
+            Barriers barriers,
+            Waiters waiters,
+            Capacity capacity,
+            DepositRoom room,
+            RetiredBatches ledger,
+            PayoutRecorder payouts) {
+        this.payouts = payouts;
+        heldAnswers = new HeldAnswers(state.payouts, payouts, outbox, waiters);
+        this.room = room;
+        this.state = state;
+        this.context = context;
+        this.recorder = recorder;
+        this.outbox = outbox;
+        this.barriers = barriers;
+        this.waiters = waiters;
+        this.capacity = capacity;
+        keeper = new BatchKeeper(state, context, recorder, barriers, ledger);
+        digests = new RowDigests(state.batches, recorder);
+        this.prefetch = new Prefetch(state);
+    }
+
+    /** No row is decided while {@code isDisplaced}, which is asked when the chunk has its turn. */
+    public void submit(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
+        if (!sender.has(Key.Access.TRANSFER) || !call.rows().stream().allMatch(row -> caller.covers(row.account()))) {
+            outbox.fail(caller, call.callId(), Reason.FORBIDDEN);
+        } else if (chunksOf(caller.keyTag()) >= MAX_CHUNKS - chunks.size()) {
+            outbox.fail(caller, call.callId(), Reason.OVERLOADED);
+        } else {
+            if (chunks.isEmpty()) {
+                waiters.add(this::advance);
+            }
+            waiters.wake();
+            chunks.add(new Chunk(caller, sender, call, isDisplaced));
+        }
+    }
+
+    /** A key may have no more waiting than there is room left for the others. */
+    private long chunksOf(long keyTag) {
+        return chunks.stream().filter(chunk -> chunk.caller.keyTag() == keyTag).count();
+    }
+
+    private boolean advance() {
+        Set<String> waitingBatches = new HashSet<>();
+        for (Iterator<Chunk> each = chunks.iterator(); each.hasNext() && waiters.spend(1); ) {
+            Chunk chunk = each.next();
+            Reply reply = waitingBatches.contains(chunk.call.batchId()) ? null : chunk.advance();
+            if (reply == null) {
+                waitingBatches.add(chunk.call.batchId());
+            } else {
+                if (reply instanceof Reply.Transferred answer
+                        && chunk.call.rows().stream().anyMatch(row -> row.units() < 0)) {
+                    heldAnswers.send(chunk.caller, answer);
+                } else if (reply instanceof Reply.Transferred) {
+                    outbox.replyLasting(chunk.caller, reply);
+                } else {
+                    outbox.reply(chunk.caller, reply);
+                }
+                each.remove();
+            }
+        }
+        return chunks.isEmpty();
+    }
+
+    private boolean isInProgress(int batch) {
+        return chunks.stream().anyMatch(chunk -> chunk.batch == batch);
+    }
+
+    private @Nullable Reason refusal() {
+        if (state.isPaused()) {
+            return Reason.SHARD_RECOVERING;
+        }
+        return context.pressure();
+    }
+
+    private @Nullable Reason fault(Row row, long roomMark, long keyTag, boolean byOperator) {
+        if (row.account() < 0 || !state.owns(row.account())) {
+            return Reason.UNKNOWN_ACCOUNT;
+        }
+        if (row.asset() >= state.listing().assets().size()) {
+            return Reason.UNKNOWN_ASSET;
+        }
+        if (row.units() == 0 || row.units() == Long.MIN_VALUE) {
+            return Reason.BAD_AMOUNT;
+        }
+        // What a restore undid must be booked again before the customer can take the same money out.
+        if (row.units() < 0 && state.listing().isHalted() && !(byOperator && state.reopening.isAwaited())) {
+            return Reason.VENUE_HALTED;
+        }
+        if (row.units() < 0 && state.restrictions.isFrozen(row.account())) {
+            return Reason.ACCOUNT_FROZEN;
+        }
+        if (row.units() < 0) {
+            return state.balances.findAccount(row.account()) == NONE ? Reason.UNKNOWN_ACCOUNT : null;
+        }
+        Reason full = room.against(row.asset(), row.units(), roomMark);
+        if (full != null) {
+            return full;
+        }
+        return state.balanceShares.allowsDeposit(keyTag, row.account(), row.asset(), capacity.limits())
+                ? null
+                : Reason.AT_CAPACITY;
+    }
+
+    private PayoutWitness witness() {
+        return Objects.requireNonNull(state.venue()).witness();
+    }
+
+    private final class Chunk {
+        private final Caller caller;
+        private final String keyId;
+        private final boolean byOperator;
+        private final Call.Transfers call;
+        private final Digest id;
+        private final BooleanSupplier isDisplaced;
+        private final Barriers.Barrier barrier = barriers.current();
+        private final long roomMark = room.mark();
+        private int batch = NONE;
+        private int repeated;
+
+        /** Those of the repeated rows that earlier copies of this very call decided. */
+        private int repeatedOwn;
+
+        private long deadline;
+        /** How many transfers the ledger has once it has this chunk's last one that renewed the deadline. */
+        private long awaitedTransfers;
+
+        Chunk(Caller caller, Envelope sender, Call.Transfers call, BooleanSupplier isDisplaced) {
+            this.isDisplaced = isDisplaced;
+            this.caller = caller;
+            keyId = sender.keyId();
+            byOperator = sender.isVenues();
+            this.call = call;
+            id = Digest.of(call.batchId());
+        }
+
+        /** Null until it has ended. */
+        @Nullable
+        Reply advance() {
+            // The call fails, and not its row, which would use up the batch's id.
+            if (state.restrictions.isRevoked(caller.keyTag())) {
+                // A final reason would say that this call had no effect.
+                boolean begun = batch != NONE && rowsDone() > repeated;
+                return new Reply.Failed(call.callId(), begun ? Reason.NOT_READY : Reason.FORBIDDEN);
+            }
+            if (isDisplaced.getAsBoolean()) {
+                return new Reply.Failed(call.callId(), Reason.NOT_READY);
+            }
+            if (state.payouts.owed.reserves(call.batchId())) {
+                return new Reply.Failed(
+                        call.callId(), payouts.isSuperseded() ? Reason.SUPERSEDED : Reason.AWAITS_REBOOKING);
+            }
+            Reason failure = batch == NONE ? start() : null;
+            if (failure != null) {
+                return new Reply.Failed(call.callId(), failure);
+            }
+            long firstRow = state.batches.nextRow(batch);
+            int repeatedBefore = repeated;
+            Reply reply = decideRows();
+            digests.record(batch, caller.keyTag(), call, firstRow);
+            int rebooked = repeated - repeatedBefore;
+            recorder.countForCall(caller.keyTag(), call.callId(), state.batches.nextRow(batch) - firstRow - rebooked);
+            return reply;
+        }
+
+        private @Nullable Reply decideRows() {
+            while (rowsDone() < call.rows().size()) {
+                if (!waiters.spend(1)) {
+                    return null;
+                }
+                Row row = nextRow();
+                if (isRebooked(row)) {
+                    recorder.countRebookedRow(batch);
+                    repeated++;
+                    continue;
+                }
+                Reason reason = check(row);
+                if (reason == null) {
+                    renewDeadline();
+                    recorder.chargeOpening(caller.keyTag(), row.account(), row.asset(), capacity.limits());
+                    transfer.reference = call.batchId();
+                    transfer.keyId = state.rules.recordKeyOfTransfers() ? keyId : "";
+                    transfer.id = state.rules.recordPayouts() ? state.payouts.nextId(state.partition) : null;
+                    transfer.awaitsWitness = row.units() < 0 && witness().exists();
+                    recorder.transfer(batch, transfer.set(row.account(), row.asset(), row.units()));
+                } else if (!reason.retryable() && !state.owns(row.account())) {
+                    recorder.passRow(batch);
+                } else if (!reason.retryable()) {
+                    recorder.failTransfer(batch, reason);
+                } else if ((reason == Reason.RESULTS_PENDING || reason == Reason.WITNESS_AWAY)
+                        && !waiters.hasPassed(deadline)
+                        && !awaitsDeadShard(row)) {
+                    return null;
+                } else {
+                    return new Reply.Failed(call.callId(), reason);
+                }
+            }
+            return result();
+        }
+
+        private boolean isRebooked(Row row) {
+            return row.units() < 0
+                    && state.owns(row.account())
+                    && state.payouts.owed.isBooked(id, state.batches.nextRow(batch), row.account());
+        }
+
+        /** Goes before a transfer, which a later withdrawal may have to wait for. That is in vain if the ledger still lacks the last. */
+        private void renewDeadline() {
+            int lane = state.listing().transferLane();
+            if (!waiters.hasPassed(deadline) || state.lanes.settled(lane) >= awaitedTransfers) {
+                deadline = waiters.deadline();
+                awaitedTransfers = state.lanes.moved(lane) + 1;
+            }
+        }
+
+        private Row nextRow() {
+            int index = (int) rowsDone();
+            if (index % Lookahead.GROUP == 0) {
+                for (Row row : call.rows()
+                        .subList(
+                                index,
+                                Math.min(index + Lookahead.GROUP, call.rows().size()))) {
+                    prefetch.transfer(row.account(), row.asset());
+                }
+                prefetch.fetch();
+            }
+            return call.rows().get(index);
+        }
+
+        private long rowsDone() {
+            return state.batches.nextRow(batch) - call.firstRow();
+        }
+
+        private @Nullable Reason start() {
+            if (state.payouts.owed.contradicts(id, Digest.of(call.contentHash()))) {
+                return Reason.BATCH_MISMATCH;
+            }
+            Reason refusal = refusal();
+            if (refusal == null) {
+                int wanted = state.batches.find(id);
+                keeper.makeRoom(capacity.limits().transferRecords(), slot -> slot == wanted || isInProgress(slot));
+            }
+            if (state.batches.find(id) == NONE && (refusal != null || !keeper.recall(id))) {
+                return refusal != null ? refusal : Reason.RESULTS_PENDING;
+            }
+            batch = state.batches.find(id);
+            if (batch != NONE && !state.batches.matches(batch, call.contentHash())) {
+                return Reason.BATCH_MISMATCH;
+            }
+            if (state.batches.nextRow(batch) == TransferBatches.FORGOTTEN) {
+                return Reason.TOO_OLD;
+            }
+            if (rowsDone() < 0) {
+                return Reason.RESULTS_PENDING;
+            }
+            repeated = (int) Math.min(rowsDone(), call.rows().size());
+            repeatedOwn = (int) Math.min(repeated, state.callCounts.of(caller.keyTag(), call.callId()));
+            waiters.spend(repeated);
+            if (!digests.repeats(batch, caller.keyTag(), call)) {
+                return Reason.BATCH_MISMATCH;
+            }
+            deadline = waiters.deadline();
+            if (batch != NONE && repeated == call.rows().size()) {
+                return null;
+            }
+            if (refusal == null && state.batches.hasTooManyFailures(batch)) {
+                return Reason.OVERFLOW;
+            }
+            // Its sender tries again at once, so this logs nothing.
+            if (refusal == null
+                    && repeated < call.rows().size()
+                    && awaitsDeadShard(call.rows().get(repeated))) {
+                return Reason.RESULTS_PENDING;
+            }
+            if (refusal == null) {
+                batch = recorder.startChunk(call.batchId(), call.contentHash(), keyId);
+            }
+            return refusal;
+        }
+
+        private @Nullable Reason check(Row row) {
+            // Its sender does not yet know where else to send the row of an account that has moved.
+            if (state.isDividing() && (state.isPaused() || !state.owns(row.account()))) {
+                return Reason.SHARD_RECOVERING;
+            }
+            // Until the witness has been read, a final answer could contradict a payout that it holds.
+            Reason obstacle = row.units() < 0
+                    ? payouts.againstWithdrawal()
+                    : payouts.isSuperseded() && !state.reopening.isAwaited() ? Reason.SUPERSEDED : null;
+            if (obstacle != null) {
+                return obstacle;
+            }
+            Reason fault = state.lag.weigh(fault(row, roomMark, caller.keyTag(), byOperator));
+            if (fault != null || row.units() > 0) {
+                return fault;
+            }
+            int balance = state.balances.find(row.account(), row.asset());
+            if (state.balances.withdrawable(balance) >= -row.units()) {
+                return null;
+            }
+            if (!barrier.waitFor(row.account()).isOver() || state.awaitsReversal(row.account(), row.account())) {
+                return Reason.RESULTS_PENDING;
+            }
+            boolean onlyUnsettled = state.balances.available(balance) >= -row.units();
+            return onlyUnsettled && !waiters.hasPassed(deadline) ? Reason.RESULTS_PENDING : Reason.INSUFFICIENT_FUNDS;
+        }
+
+        private boolean awaitsDeadShard(Row row) {
+            if (row.units() > 0 || payouts.againstWithdrawal() != null || check(row) != Reason.RESULTS_PENDING) {
+                return false;
+            }
+            Barriers.Wait wait = barrier.waitFor(row.account());
+            return !wait.isOver() && wait.isOnDeadShard();
+        }
+
+        private Reply result() {
+            List<Reply.Transferred.Failure> failures = new ArrayList<>();
+            for (long row = call.firstRow(); row < call.firstRow() + call.rows().size(); row++) {
+                long account = call.rows().get((int) (row - call.firstRow())).account();
+                boolean passed = !state.owns(account)
+                        && state.batches.rows.wasPassed(batch, row, account, state.partition, state.listing());
+                Reason reason = passed ? Reason.UNKNOWN_ACCOUNT : state.batches.failure(batch, row);
+                if (reason != null) {
+                    failures.add(new Reply.Transferred.Failure(row, reason));
+                }
+            }
+            return new Reply.Transferred(
+                    call.callId(),
+                    state.batches.nextRow(batch),
+                    repeated - repeatedOwn,
+                    failures,
+                    witness().epoch(),
+                    witness().drill());
+        }
+    }
+}

@@ -28,7 +28,15 @@ One `ExecID` would have two averages, and the bug would stay, at the price of a 
 **Fix.** From the rules of 0.7.0 an order trades only the lots that fit, and then ends as `overflow`. It ends at once, and not when the next taker comes, because a shard's log can end another account's maker only right after its trade.
 So a resting order always has room for one lot. A maker that has traded costs one more lookup of its value for each fill, of a row that the fill reads anyway.
 
-**Left.** An uncross may still take an order past the limit. Ending it there would change the volume by which the price was chosen, and could leave the book crossed. Its `AvgPx` is then 0, and it ends after its next trade.
-The checker has no such rule, since its traffic stays far below the limit.
+**In an uncross** the first fix left the limit open, since ending an order there changes the volume by which the price was chosen.
 
-**Test.** `OverflowRulesTest`.
+| Way | Verdict |
+|---|---|
+| Trade the lots that fit, and go on | The announced volume is wrong, and the book can stay crossed. A second uncross would give one auction two prices |
+| Bound it by an invariant | A seller trades above its limit, so only its earlier value and the price together tell |
+| End it beforehand, as a removal, and find the price again | Taken. Every rule of an uncross stays exact, and every reader knows removals. It costs one walk over the orders that trade, in pieces |
+
+An order that an uncross leaves with no room for one more lot is removed straight after it, so that a resting order always has that room.
+
+**Tests.** `OverflowRulesTest` has the stories. `MatchingMachineTest.noOrdersValueOverflowsInAnyPhase` holds giant random orders to the plain book, whole and in pieces with restarts.
+`OverflowPromisesTest` shows the checker's rules, which the simulator's small amounts never reach.

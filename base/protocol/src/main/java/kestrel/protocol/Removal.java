@@ -17,11 +17,17 @@ public enum Removal {
     // Made by the shard itself, as it learns that the pair has ended.
     PAIR_DELISTED,
     PAIR_RELISTED,
+    /** Made by the shard itself, around an uncross that would take the value of the order's fills past 63 bits. */
+    OVERFLOW,
     /** What a client reads for a cause of a later release. The venue never writes it. It stays last. */
     OTHER;
 
     public Outcome outcome() {
-        return this == EXPIRY || this == EXPIRY_TIMER ? Outcome.EXPIRED : Outcome.CANCELLED;
+        return switch (this) {
+            case EXPIRY, EXPIRY_TIMER -> Outcome.EXPIRED;
+            case OVERFLOW -> Outcome.OVERFLOW;
+            default -> Outcome.CANCELLED;
+        };
     }
 
     /** Clients know only one kind of expiry. */

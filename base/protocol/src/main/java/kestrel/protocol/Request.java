@@ -244,6 +244,7 @@ public final class Request {
                 && (removal == Removal.EXPIRY
                         || removal == Removal.PAIR_DELISTED
                         || removal == Removal.PAIR_RELISTED
+                        || removal == Removal.OVERFLOW
                         || (removal == Removal.DISCONNECT && quantity > 0));
     }
 

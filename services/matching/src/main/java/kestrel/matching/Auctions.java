@@ -28,6 +28,9 @@ final class Auctions {
     private static final int PRICING = 1;
     private static final int TRADING = 2;
 
+    /** Comes between pricing and trading. */
+    private static final int CHECKING = 3;
+
     private final Rules rules;
     private final PairRegistry pairs;
     private final Phases phases;
@@ -36,6 +39,7 @@ final class Auctions {
     private final Overlap overlap;
     private final Expiries expiries;
     private final PriceSearch search;
+    private final UncrossOverflows overflows;
     private final Uncross uncross;
     private final Cascade cascade;
     private final WorkBudget budget;
@@ -52,6 +56,7 @@ final class Auctions {
             Overlap overlap,
             Expiries expiries,
             PriceSearch search,
+            UncrossOverflows overflows,
             Uncross uncross,
             Cascade cascade,
             WorkBudget budget) {
@@ -63,6 +68,7 @@ final class Auctions {
         this.overlap = overlap;
         this.expiries = expiries;
         this.search = search;
+        this.overflows = overflows;
         this.uncross = uncross;
         this.cascade = cascade;
         this.budget = budget;
@@ -137,15 +143,41 @@ final class Auctions {
             progress.set(START_MICROS, nowMicros);
             progress.set(STAGE, PRICING);
         }
-        if (progress.get(STAGE) == PRICING && !findPrice(pair)) {
+        if (progress.get(STAGE) != TRADING && !fixTerms(pair)) {
             return false;
         }
         long price = progress.get(PRICE);
         if (price != 0 && !uncross.trade(pair, price, progress.get(START_MICROS))) {
             return false;
         }
+        if (price != 0 && rules.endAtOverflow()) {
+            overflows.endIfFull(pair.id());
+        }
         reopen(pair, price);
         return cascade.followUncross(pair.id(), price);
+    }
+
+    /** Finds a price at which no order overflows, and announces it. */
+    private boolean fixTerms(Pair pair) {
+        while (progress.get(STAGE) == CHECKING || findPrice(pair)) {
+            Indication terms = search.result(limits.reference(pair.id()));
+            switch (rules.endAtOverflow() ? overflows.check(terms.price()) : UncrossOverflows.Finding.ALL_FIT) {
+                case ALL_FIT -> {
+                    phases.reportUncross(pair.id(), terms);
+                    progress.set(PRICE, terms.price());
+                    progress.set(STAGE, TRADING);
+                    return true;
+                }
+                case ENDED_ONE -> {
+                    search.start(pair.id());
+                    progress.set(STAGE, PRICING);
+                }
+                case ENTRY_FULL -> {
+                    return false;
+                }
+            }
+        }
+        return false;
     }
 
     private boolean findPrice(Pair pair) {
@@ -155,10 +187,10 @@ final class Auctions {
                 return false;
             }
         }
-        Indication terms = search.result(limits.reference(pair.id()));
-        phases.reportUncross(pair.id(), terms);
-        progress.set(PRICE, terms.price());
-        progress.set(STAGE, TRADING);
+        if (rules.endAtOverflow()) {
+            overflows.start(pair.id(), search.result(0).volume());
+        }
+        progress.set(STAGE, CHECKING);
         return true;
     }
 

@@ -48,6 +48,7 @@ public final class MatchingMachine implements DerivedMachine {
     private final QuotedLevels quoted;
     private final WorkBudget budget;
     private final Matcher matcher;
+    private final Taker taker;
     private final MakerProtection protection;
     private final Expiries expiries;
     private final WaitingStops waiting;
@@ -90,11 +91,10 @@ public final class MatchingMachine implements DerivedMachine {
         protection = new MakerProtection(added, rules, pairs, quoting, budget, results);
         waiting = new WaitingStops(latest, extras.expiries);
         StopOrders stops = new StopOrders(pairs, waiting, limits, results);
-        matcher = new Matcher(
+        taker = new Taker(
                 pairs,
                 books,
                 extras,
-                resting,
                 quoting,
                 protection,
                 stops,
@@ -106,13 +106,18 @@ public final class MatchingMachine implements DerivedMachine {
                 overlap,
                 rules,
                 budget,
-                results);
+                results,
+                resting);
+        matcher = new Matcher(
+                pairs, books, extras, taker, quoting, protection, stops, publicIds, phases, rules, results, resting);
         expiries = new Expiries(pairs, books, extras, waiting, matcher, budget);
         cascade = new Cascade(pairs, waiting, stops, matcher, expiries, limits, phases, budget, results);
         PriceSearch search = new PriceSearch(added, books.levels());
-        Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, matcher.forSettlement);
+        Uncross uncross = new Uncross(pairs, books, resting, protection, budget, results, taker.forSettlement);
+        UncrossOverflows overflows = new UncrossOverflows(latest, books, resting, matcher, budget);
         auctions = new Auctions(
-                added, rules, pairs, phases, limits, breakers, overlap, expiries, search, uncross, cascade, budget);
+                added, rules, pairs, phases, limits, breakers, overlap, expiries, search, overflows, uncross, cascade,
+                budget);
         stranded = new StrandedOrders(latest, books, waiting, matcher, budget);
         relisting = new Relisting(pairs, books, waiting, matcher, budget, phases, limits, breakers);
         prefetch = new Prefetch(books, extras);
@@ -129,7 +134,7 @@ public final class MatchingMachine implements DerivedMachine {
             results.late();
         }
         int headBytes = out.size();
-        matcher.forSettlement.clear(late);
+        taker.forSettlement.clear(late);
         budget.startEntry();
         matcher.setTime(Stamp.micros(stamp));
         breakers.setTime(Stamp.micros(stamp));
@@ -162,7 +167,7 @@ public final class MatchingMachine implements DerivedMachine {
 
     @Override
     public TradeExtract lastTrades() {
-        return matcher.forSettlement;
+        return taker.forSettlement;
     }
 
     @Override

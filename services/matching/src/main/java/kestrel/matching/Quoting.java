@@ -100,7 +100,7 @@ final class Quoting {
         levels.noteQuote(owner, Quotes.number(quote));
         for (Side side : SIDES) {
             change.release(side, Quotes.locked(quote, side));
-            removeUnwanted(pair, owner, side, asked);
+            removeUnwanted(pair, owner, side, asked, Outcome.CANCELLED);
         }
         for (Side side : SIDES) {
             placeSide(pair, owner, side, quote, asked);
@@ -110,11 +110,15 @@ final class Quoting {
     }
 
     LadderChange pull(Cause cause, long account, Pair pair) {
+        return pull(cause, account, pair, Outcome.CANCELLED);
+    }
+
+    LadderChange pull(Cause cause, long account, Pair pair, Outcome outcome) {
         start(cause, account, pair);
         int owner = levels.find(account, pair.id());
         if (owner != NONE) {
             for (Side side : SIDES) {
-                removeUnwanted(pair, owner, side, Ladder.EMPTY);
+                removeUnwanted(pair, owner, side, Ladder.EMPTY, outcome);
                 levels.link(owner, side, NONE, NONE);
             }
             levels.closeIfEmpty(owner);
@@ -142,7 +146,7 @@ final class Quoting {
     }
 
     /** Leaves the side's list to be linked anew. */
-    private void removeUnwanted(Pair pair, int owner, Side side, Ladder asked) {
+    private void removeUnwanted(Pair pair, int owner, Side side, Ladder asked, Outcome outcome) {
         int count = asked.count(side);
         int[] keeps = kept[side.ordinal()];
         Arrays.fill(keeps, 0, count, NONE);
@@ -159,11 +163,11 @@ final class Quoting {
                 keeps[index] = order;
             } else if (spareCount[side.ordinal()] < count && open == books.total(order)) {
                 budget.spend(WorkBudget.LEVEL);
-                change.ended.add(levels.quoteId(order), side, price, open, 0, 0, Outcome.CANCELLED);
+                change.ended.add(levels.quoteId(order), side, price, open, 0, 0, outcome);
                 books.dequeue(order);
                 spare[side.ordinal()][spareCount[side.ordinal()]++] = order;
             } else {
-                drop(order, Outcome.CANCELLED);
+                drop(order, outcome);
                 continue;
             }
             seats[side.ordinal()] |= 1 << QuotedLevels.seatOf(books.clientOrderId(order));

@@ -108,19 +108,20 @@ final class RestingOrder {
         return open < total && extras.keepsTotals();
     }
 
-    /**
-     * How many of its open lots can trade before its value overflows. One that has no room for any, as after an uncross, trades as if
-     * it had, since a maker can end only after a trade.
-     */
+    /** How many of its open lots can trade at its own price. One that an earlier release left with no room for any can trade them all. */
     long tradableLots() {
         if (open == total || !endsAtOverflow()) {
             return open;
         }
-        long room = OrderState.lotsBeforeOverflow(extras.filledValue(account, key, traits, total - open), price);
+        long room = lotsBeforeOverflow(price);
         return room == 0 ? open : Math.min(open, room);
     }
 
-    /** A level's price never changes and it never grows, so its value fits as its lock did. */
+    long lotsBeforeOverflow(long atPrice) {
+        return OrderState.lotsBeforeOverflow(extras.filledValue(account, key, traits, total - open), atPrice);
+    }
+
+    /** A level's price never changes and it never grows, so its value fits as its lock did. See also {@link UncrossOverflows#endIfFull}. */
     boolean endsAtOverflow() {
         return extras.endsAtOverflow() && !isLevel();
     }

@@ -8,19 +8,23 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.LaneRecord;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
+import kestrel.protocol.PairState;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Prompt;
 import kestrel.protocol.Request;
 import kestrel.protocol.ResultReader;
 import kestrel.protocol.Rulebook;
+import kestrel.protocol.Side;
 import kestrel.protocol.SliceWriter;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.TimeInForce;
 import kestrel.protocol.TradeExtract;
 import kestrel.protocol.ValueLimit;
 import kestrel.state.Memory;
@@ -80,11 +84,94 @@ class MatchingMachineTest {
     @Property(tries = 30)
     void piecesAddUpToTheWholeWhereverTheShardRestarts(@ForAll long seed) {
         Random random = new Random(seed);
+        checkInPieces(script(random, 8, 60, new ReferenceShard()), random);
+    }
+
+    @Example
+    void noOrdersValueOverflowsInAnyPhase() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < 40; seed++) {
+            List<Step> steps = giantScript(new Random(seed));
+            MatchingMachine machine = new MatchingMachine(new Memory());
+            for (Step step : steps) {
+                check(machine, step);
+                noteOverflows(step, seen);
+            }
+            checkInPieces(steps, new Random(seed));
+        }
+        assertThat(seen).containsExactly("MAKER of NEW", "MAKER of REPLACE", "TARGET of REMOVE", "TARGET of REPLACE");
+    }
+
+    private static void noteOverflows(Step step, Set<String> seen) {
+        ResultReader results = new ResultReader().wrap(new Decoder().wrap(step.results));
+        while (results.hasNext()) {
+            LaneRecord kind = results.next();
+            if (kind == LaneRecord.TRADE) {
+                assertThat(List.of(results.trade.totals.makerValue, results.trade.totals.takerValue))
+                        .allMatch(value -> value > 0 && value < Long.MAX_VALUE);
+            } else if (kind == LaneRecord.DONE && results.outcome == Outcome.OVERFLOW) {
+                seen.add(results.subject + " of " + results.request.action);
+            }
+        }
+    }
+
+    /** Orders of nearly all the money that there can be, which replaces keep alive, in and out of auctions. */
+    private static List<Step> giantScript(Random random) {
+        Pair pair = new Pair(0, "A-B", 1, 0, 1, 1, 0, 0, 1000, 0);
+        ReferenceShard reference = new ReferenceShard();
+        List<Step> steps = new ArrayList<>();
+        for (long id = 1; id <= 200; id++) {
+            Encoder slice = new Encoder();
+            Encoder results = new Encoder();
+            SliceWriter writer = new SliceWriter(slice);
+            reference.startEntry(results, id);
+            if (id == 1) {
+                writer.beginRules(Rulebook.LATEST);
+            }
+            if (id % 5 == 1) {
+                pair = pair.withState(random.nextBoolean() ? PairState.OPEN : PairState.AUCTION);
+                writer.pair(pair);
+                reference.list(pair);
+            }
+            Request request = giantRequest(random, id, reference.openOrders());
+            writer.request(request);
+            reference.process(request);
+            steps.add(new Step(Stamp.at(id), slice, results));
+        }
+        return steps;
+    }
+
+    private static Request giantRequest(Random random, long id, List<OpenOrder> open) {
+        long price = random.nextLong(100, 400);
+        Request request = new Request();
+        OpenOrder target = open.isEmpty() ? null : open.get(random.nextInt(open.size()));
+        // A replace holds its order's lock and its own, and both together are money that exists.
+        long held = target == null || target.side() == Side.SELL ? 0 : target.price() * target.open();
+        if (target != null && random.nextBoolean()) {
+            request.replace(
+                    target.account(), id, 0, target.clientOrderId(), price, random.nextLong(1, Long.MAX_VALUE / price));
+            request.side = target.side();
+        } else {
+            held = 0;
+            request.limit(
+                    id,
+                    id,
+                    0,
+                    random.nextBoolean() ? Side.BUY : Side.SELL,
+                    random.nextInt(8) == 0 ? TimeInForce.FOK : TimeInForce.GTC,
+                    price,
+                    random.nextLong(1, Long.MAX_VALUE / 400));
+        }
+        request.locked = request.side == Side.SELL ? request.quantity : Math.max(0, price * request.quantity - held);
+        return request;
+    }
+
+    private static void checkInPieces(List<Step> steps, Random random) {
         Memory memory = new Memory();
         MatchingMachine machine = new MatchingMachine(memory, 1);
         Encoder resume = new Encoder();
         new SliceWriter(resume).resume();
-        for (Step step : script(random, 8, 60, new ReferenceShard())) {
+        for (Step step : steps) {
             Records pieces = new Records();
             for (Encoder input = step.slice; pieces.add(apply(machine, step.stamp, input)); input = resume) {
                 if (random.nextInt(20) == 0) {

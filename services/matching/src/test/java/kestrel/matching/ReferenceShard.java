@@ -92,6 +92,11 @@ final class ReferenceShard {
         long open() {
             return total - filled;
         }
+
+        /** That it can trade at a price while its value stays below the largest number. */
+        long lotsThatFit(long atPrice) {
+            return Math.min(open(), (Long.MAX_VALUE - 1 - value) / atPrice);
+        }
     }
 
     /** Oldest first. Each has its present terms and lock. */
@@ -499,7 +504,7 @@ final class ReferenceShard {
                     || trips(order.pair, maker.price, prices)) {
                 break;
             }
-            reachable += maker.open();
+            reachable += maker.lotsThatFit(maker.price);
             prices.add(maker.price);
         }
         if (order.tif == TimeInForce.POST_ONLY && !makers.isEmpty()) {
@@ -514,10 +519,7 @@ final class ReferenceShard {
             end(order, subject, Outcome.BELOW_MIN_VALUE);
             return;
         }
-        for (Order maker : makers) {
-            if (!resting.contains(maker)) {
-                continue;
-            }
+        for (Order maker = firstLeft(makers); maker != null; maker = firstLeft(makers)) {
             long affordable = order.locked / terms(order).paid(order.side, maker.price, 1);
             long lots = Math.min(Math.min(order.open(), maker.open()), affordable);
             if (lots > 0 && isOutsideCollar(order, maker.price, last)) {
@@ -530,6 +532,9 @@ final class ReferenceShard {
                 if (!meetOwn(order, subject, maker)) {
                     return;
                 }
+            } else if (order.lotsThatFit(maker.price) == 0) {
+                end(order, subject, Outcome.OVERFLOW);
+                return;
             } else if (trips(order.pair, maker.price, pricesInWindow(order.pair))) {
                 tripped = true;
                 phases.put(order.pair, Phase.BREAKER);
@@ -537,7 +542,12 @@ final class ReferenceShard {
                 join(order, subject, Outcome.BREAKER);
                 return;
             } else {
-                trade(order, maker, lots, maker.price, false);
+                trade(
+                        order,
+                        maker,
+                        Math.min(lots, Math.min(order.lotsThatFit(maker.price), maker.lotsThatFit(maker.price))),
+                        maker.price,
+                        false);
             }
         }
         if (order.open() == 0) {
@@ -551,6 +561,18 @@ final class ReferenceShard {
             end(order, subject, Outcome.EXPIRED);
         } else if (isOutsideCollar(order, order.price, last)) {
             end(order, subject, Outcome.PRICE_COLLAR);
+        } else {
+            rest(order, subject);
+        }
+    }
+
+    private @Nullable Order firstLeft(List<Order> makers) {
+        return makers.stream().filter(resting::contains).findFirst().orElse(null);
+    }
+
+    private void rest(Order order, Subject subject) {
+        if (order.lotsThatFit(order.price) == 0) {
+            end(order, subject, Outcome.OVERFLOW);
         } else {
             resting.add(order);
             reportResting(order);
@@ -589,8 +611,7 @@ final class ReferenceShard {
                 return;
             }
         }
-        resting.add(order);
-        reportResting(order);
+        rest(order, subject);
     }
 
     private void followState(int pair, boolean endsPause) {
@@ -620,9 +641,10 @@ final class ReferenceShard {
     }
 
     private void uncross(int pair) {
-        List<Order> bids = side(pair, Side.BUY);
-        List<Order> asks = side(pair, Side.SELL);
-        Indication terms = PlainAuction.indicate(describe(bids), describe(asks), references.getOrDefault(pair, 0L));
+        for (Order order = firstToOverflow(pair); order != null; order = firstToOverflow(pair)) {
+            removeForOverflow(order);
+        }
+        Indication terms = indicate(pair);
         report(pair, Kind.UNCROSS, terms.price(), terms.volume(), 0);
         window.removeIf(print -> print.pair == pair);
         for (long left = terms.volume(); left > 0; ) {
@@ -634,7 +656,45 @@ final class ReferenceShard {
             left -= lots;
         }
         reportPulls();
+        for (Side side : Side.values()) {
+            side(pair, side).stream()
+                    .filter(order -> order.lotsThatFit(order.price) < (order.level ? order.open() : 1))
+                    .findFirst()
+                    .ifPresent(this::removeForOverflow);
+        }
         enterStops(pair);
+    }
+
+    private Indication indicate(int pair) {
+        return PlainAuction.indicate(
+                describe(side(pair, Side.BUY)), describe(side(pair, Side.SELL)), references.getOrDefault(pair, 0L));
+    }
+
+    private @Nullable Order firstToOverflow(int pair) {
+        Indication terms = indicate(pair);
+        for (Side side : Side.values()) {
+            long left = terms.volume();
+            for (Order order : side(pair, side)) {
+                long lots = Math.min(left, order.open());
+                if (lots > 0 && order.lotsThatFit(terms.price()) < lots) {
+                    return order;
+                }
+                left -= lots;
+            }
+        }
+        return null;
+    }
+
+    private void removeForOverflow(Order order) {
+        long id = order.level ? Quotes.ladderId(order.pair) : order.id;
+        out.request(new Request().remove(order.account, order.pair, id, Removal.OVERFLOW), nextPairSeq(order.pair));
+        if (order.level) {
+            LadderChange change = change(Cause.REQUEST, order.account, order.pair);
+            levels(change).forEach(level -> endLevel(change, level, Outcome.OVERFLOW));
+            write(change);
+        } else {
+            end(order, Subject.TARGET, Outcome.OVERFLOW);
+        }
     }
 
     private void report(int pair, Kind kind, long price, long volume, long endsAt) {
@@ -721,6 +781,10 @@ final class ReferenceShard {
         maker.locked -= (buys ? base : quote) + trade.makerReleased;
         if (maker.open() == 0) {
             end(maker, Subject.MAKER, Outcome.FILLED);
+        } else if (!inUncross && maker.lotsThatFit(price) == 0) {
+            resting.remove(maker);
+            out.makerState(new OrderState("", maker.price, maker.total, maker.filled, maker.value));
+            out.done(Subject.MAKER, maker.side, Outcome.OVERFLOW, maker.locked);
         }
         if (inUncross && taker.open() == 0) {
             end(taker, Subject.REQUEST, Outcome.FILLED);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class Book {
     private static final int EXPIRES_AT = 6;
     private static final int LAST_SEND = 7;
     private static final int ARRIVAL = 8;
+    private static final int FILLED_VALUE = 9;
     private static final int SELLS = 1;
     private static final int POST_ONLY = 2;
     private static final int TOUCHED = 4;
@@ -50,7 +52,7 @@ final class Book {
                 .thenComparingLong(Place::arrival);
     }
 
-    /** What an order keeps, through its replaces, of the request that placed it. */
+    /** What an order keeps through its replaces. */
     static final class Origin {
         SelfTrade selfTrade = SelfTrade.CANCEL_TAKER;
         long firstSend;
@@ -59,7 +61,11 @@ final class Book {
         long expiresAt;
         OrderTerms terms = OrderTerms.NONE;
 
+        /** Ticks times lots, over all its fills. */
+        long filledValue;
+
         void set(Origin other) {
+            filledValue = other.filledValue;
             selfTrade = other.selfTrade;
             firstSend = other.firstSend;
             lastSend = other.lastSend;
@@ -69,6 +75,7 @@ final class Book {
         }
 
         void set(Request order) {
+            filledValue = 0;
             terms = order.terms;
             selfTrade = order.selfTrade;
             firstSend = order.firstSend;
@@ -78,7 +85,7 @@ final class Book {
         }
     }
 
-    private final Table orders = new Table(ARRIVAL + 1);
+    private final Table orders = new Table(FILLED_VALUE + 1);
     private final Levels bids = new Levels();
     private final Levels asks = new Levels();
     /** By row, of the orders that have any. */
@@ -166,7 +173,7 @@ final class Book {
                     return holds(levels, quantity) ? Outcome.WORK_LIMIT : Outcome.NOT_FILLABLE;
                 }
                 sweptFrom = own || sweptFrom != 0 ? sweptFrom : price(order);
-                wanted -= own ? 0 : open(order);
+                wanted -= own ? 0 : tradable(order);
                 if (wanted <= 0) {
                     return Outcome.FILLED;
                 }
@@ -204,6 +211,7 @@ final class Book {
         orders.set(order, SENT_TICK, origin.sentTick);
         orders.set(order, EXPIRES_AT, origin.expiresAt);
         orders.set(order, ARRIVAL, ++arrivals);
+        orders.set(order, FILLED_VALUE, origin.filledValue);
         if (!origin.terms.equals(OrderTerms.NONE)) {
             terms.put(order, origin.terms);
         }
@@ -261,6 +269,30 @@ final class Book {
         touch(order);
     }
 
+    /** Counts a fill toward the order's total value. */
+    void addValue(int order, long price, long lots) {
+        orders.set(order, FILLED_VALUE, orders.get(order, FILLED_VALUE) + price * lots);
+    }
+
+    long lotsThatFit(int order, long price) {
+        return Money.lotsThatFit(orders.get(order, FILLED_VALUE), price);
+    }
+
+    /** As a maker, before its total value overflows. */
+    long tradable(int order) {
+        return Math.min(open(order), lotsThatFit(order, price(order)));
+    }
+
+    IntStream byPriority(Side side) {
+        Levels levels = side == Side.BUY ? bids : asks;
+        return IntStream.iterate(levels.size - 1, level -> level >= 0, level -> level - 1)
+                .map(level -> levels.oldest[level])
+                .flatMap(oldest -> IntStream.iterate(
+                        oldest,
+                        order -> order != Table.NONE,
+                        order -> next(order) == oldest ? Table.NONE : next(order)));
+    }
+
     void touch(int order) {
         orders.set(order, FLAGS, orders.get(order, FLAGS) | TOUCHED);
     }
@@ -277,6 +309,7 @@ final class Book {
         into.sentTick = sentTick(order);
         into.expiresAt = expiresAt(order);
         into.terms = terms(order);
+        into.filledValue = orders.get(order, FILLED_VALUE);
     }
 
     long lastSend(int order) {

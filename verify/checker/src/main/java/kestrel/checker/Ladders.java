@@ -71,7 +71,11 @@ final class Ladders {
 
     /** Expects each to be reported as cancelled, and frees their money, which may have happened as early as a tick. */
     void cancel(Request cause, List<Ended> levels, long possibleTick) {
-        levels.forEach(ended -> expectDone(cause, ended, Outcome.CANCELLED));
+        end(cause, levels, Outcome.CANCELLED, possibleTick);
+    }
+
+    void end(Request cause, List<Ended> levels, Outcome outcome, long possibleTick) {
+        levels.forEach(ended -> expectDone(cause, ended, outcome));
         for (Side side : Side.values()) {
             Effect release = workspace.effect.reset(cause.account, possibleTick, cause.resultTick, cause.resultTick);
             release.on(pair, cause.pairSeq, side);

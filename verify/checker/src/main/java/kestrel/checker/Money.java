@@ -26,6 +26,11 @@ public final class Money {
         return product(quantity, pair.basePerLot());
     }
 
+    /** That an order with fills of this value can still trade at a price. The value stays below the largest number. */
+    static long lotsThatFit(long filledValue, long price) {
+        return filledValue == 0 ? Long.MAX_VALUE / price : Math.max(0, Long.MAX_VALUE - 1 - filledValue) / price;
+    }
+
     /** For one of the {@link Rates}. */
     static long fee(long received, long rate) {
         long part = Math.clamp(rate, 0, WHOLE_RATE);

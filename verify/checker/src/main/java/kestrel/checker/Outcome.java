@@ -20,6 +20,7 @@ public enum Outcome {
     STALE,
     WOULD_TRIGGER,
     WRONG_TYPE,
+    OVERFLOW,
     /** The listing that it was made for has been relisted or delisted. */
     PAIR_ENDED
 }

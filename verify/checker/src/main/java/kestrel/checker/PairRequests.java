@@ -171,7 +171,7 @@ final class PairRequests {
         removal.resultTick = workspace.now();
         if (cause == Removal.PAIR_ENDED) {
             removal.sentTick = named.endAskedTick;
-        } else if (cause != Removal.EXPIRY) {
+        } else if (cause != Removal.EXPIRY && cause != Removal.OVERFLOW) {
             pulls.explain(removal);
         }
         workspace.hold(removal.sentTick);

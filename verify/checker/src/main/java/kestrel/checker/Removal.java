@@ -7,5 +7,6 @@ public enum Removal {
     EXPIRY,
     PROTECTION,
     VALUE_LIMIT,
-    PAIR_ENDED
+    PAIR_ENDED,
+    OVERFLOW
 }

@@ -51,7 +51,8 @@ class RandomHistoriesTest {
                                 Outcome.STALE,
                                 Outcome.PAIR_ENDED,
                                 Outcome.WOULD_TRIGGER,
-                                Outcome.WRONG_TYPE))
+                                Outcome.WRONG_TYPE,
+                                Outcome.OVERFLOW))
                         .stream()
                         .map(Outcome::name)
                         .toList())

@@ -104,6 +104,7 @@ public final class Terms {
             case BREAKER -> Outcome.BREAKER;
             case WOULD_TRIGGER -> Outcome.WOULD_TRIGGER;
             case WRONG_TYPE -> Outcome.WRONG_TYPE;
+            case OVERFLOW -> Outcome.OVERFLOW;
             case AUCTION -> Outcome.AUCTION;
             case PAIR_DELISTED, PAIR_RELISTED -> Outcome.PAIR_ENDED;
             case STALE -> Outcome.STALE;
@@ -160,6 +161,7 @@ public final class Terms {
             case VALUE_LIMIT -> Removal.VALUE_LIMIT;
             case OTHER -> throw new IllegalArgumentException("a removal of a later release");
             case PAIR_DELISTED, PAIR_RELISTED -> Removal.PAIR_ENDED;
+            case OVERFLOW -> Removal.OVERFLOW;
         };
     }
 

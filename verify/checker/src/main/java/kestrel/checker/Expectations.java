@@ -1,0 +1,95 @@
+package kestrel.checker;
+
+import kestrel.checker.accounts.Effect;
+
+/** What must be reported and released as one listing's orders end, and what must hold of an open order that a request meets. */
+final class Expectations {
+    private final Pair pair;
+    private final Book book;
+    private final Workspace workspace;
+    private final Reports reports;
+    private final Ladders ladders;
+    private final Pulls pulls;
+
+    Expectations(Pair pair, Book book, Workspace workspace, Reports reports, Ladders ladders, Pulls pulls) {
+        this.pair = pair;
+        this.book = book;
+        this.workspace = workspace;
+        this.reports = reports;
+        this.ladders = ladders;
+        this.pulls = pulls;
+    }
+
+    /** Ends a resting order with an effect of its own. */
+    void takeOff(Request cause, int order, Effect release, Outcome outcome) {
+        release.on(pair, cause.pairSeq, book.side(order));
+        release.released = Money.lock(pair, book.side(order), book.price(order), book.open(order));
+        release.closedId = book.isLevel(order) ? 0 : book.id(order);
+        workspace.emit(release);
+        endResting(cause, order, outcome);
+    }
+
+    void endResting(Request cause, int order, Outcome outcome) {
+        Event done = eventOfResting(Event.Kind.DONE, cause, order);
+        done.outcome = outcome;
+        reports.expected(done);
+        leave(order);
+    }
+
+    /** An order that may expire can free its lock at any moment, so the sweep waits while it rests. */
+    void leave(int order) {
+        if (book.expiresAt(order) != 0) {
+            workspace.release(book.sentTick(order));
+        }
+        if (book.isLevel(order)) {
+            var _ = ladders.remove(order);
+        } else {
+            book.remove(order);
+        }
+    }
+
+    /** The request has found this order on the book. */
+    void meet(Request request, int order) {
+        pulls.checkStillOpen(book.account(order), book.id(order), book.lastSend(order), request.sentTick);
+        checkNotLate(request, book.id(order), book.expiresAt(order));
+    }
+
+    void meet(Request request, Stop stop) {
+        pulls.checkStillOpen(stop.account, stop.id, stop.origin.lastSend, request.sentTick);
+        checkNotLate(request, stop.id, stop.origin.expiresAt);
+    }
+
+    void checkNotLate(Request request, long id, long expiresAt) {
+        if (expiresAt != 0 && request.sentMicros >= expiresAt) {
+            violation(
+                    Promise.DEADLINES,
+                    request,
+                    "was sent after order " + id + " should have expired, and found it live");
+        }
+    }
+
+    void checkNotEarly(Request request, long toldMicros, long expiresAt) {
+        if (toldMicros != 0 && toldMicros + Options.CLOCK_SLACK_MICROS < expiresAt) {
+            violation(Promise.DEADLINES, request, "ended an order as expired before its time");
+        }
+    }
+
+    void done(Request request, long account, long id, Outcome outcome) {
+        Event done = event(Event.Kind.DONE, request, account, id);
+        done.outcome = outcome;
+        reports.expected(done);
+    }
+
+    Event eventOfResting(Event.Kind kind, Request cause, int order) {
+        Event event = event(kind, cause, book.account(order), book.id(order));
+        return book.isLevel(order) ? event.ofLevel(book.side(order), book.price(order)) : event;
+    }
+
+    Event event(Event.Kind kind, Request cause, long account, long id) {
+        return workspace.events.take().reset(kind, account, id, cause.pairSeq, cause.sentTick);
+    }
+
+    void violation(Promise promise, Request request, String what) {
+        workspace.violation(promise, pair.id(), request + " at pair_seq " + request.pairSeq + " " + what);
+    }
+}

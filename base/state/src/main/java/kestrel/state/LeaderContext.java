@@ -23,7 +23,7 @@ public interface LeaderContext {
      */
     void reply(int origin, Encoder message);
 
-    /** As {@link #reply}, but it also waits until an attached standby site has the batch. Later replies may pass it. */
+    /** As {@link #reply}, but it also waits until any order log, and any attached standby site, has the batch. Later replies may pass it. */
     default void replyLasting(int origin, Encoder message) {
         reply(origin, message);
     }
@@ -105,6 +105,11 @@ public interface LeaderContext {
 
     /** False while neither twin of the shard is live. */
     boolean isShardLive(int shard);
+
+    /** Whether the venue's order log has been without a leader for longer than an election takes. */
+    default boolean lacksOrderLog() {
+        return false;
+    }
 
     /** Why new orders and transfers must be refused for now, or null. Cancels of open orders are still taken. */
     @Nullable

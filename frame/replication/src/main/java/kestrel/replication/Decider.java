@@ -211,6 +211,11 @@ final class Decider implements LeaderContext {
     }
 
     @Override
+    public boolean lacksOrderLog() {
+        return round.lacksOrderLog;
+    }
+
+    @Override
     public Optional<String> heapShortfall(List<List<String>> twins, int service, String process) {
         return heapCensus.shortfall(twins, service, process);
     }

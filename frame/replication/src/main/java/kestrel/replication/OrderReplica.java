@@ -42,7 +42,7 @@ public final class OrderReplica extends Replica<Orderer> {
         pins = new PinKeeper(group, () -> archiveScope = null);
         host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {
             int partition = message.count();
-            Orderer.Asker asker = new Orderer.Asker(from, message.varint(), Cursor.read(message));
+            Orderer.Asker asker = new Orderer.Asker(from, partition, message.varint(), Cursor.read(message));
             askers.merge(partition, asker, (known, _) -> known.term() > asker.term() ? known : asker);
             if (role() instanceof MemberRole.Leader(var _, Orderer orderer)) {
                 orderer.sendReceipt(asker);

@@ -12,6 +12,7 @@ final class OrderWatch {
     private final int partition;
     private final Leaders leaders;
     private OrderReceipt receipt = OrderReceipt.NONE;
+    private long orderedEnd;
     private long askedInTenure = -1;
 
     OrderWatch(Group group, Leaders leaders) {
@@ -20,11 +21,17 @@ final class OrderWatch {
         group.host.mesh().on(MessageType.ORDERED, (_, message) -> {
             OrderReceipt heard = OrderReceipt.read(message);
             receipt = heard.stamp() > receipt.stamp() ? heard : receipt;
+            orderedEnd = Math.max(orderedEnd, message.varint());
         });
     }
 
     OrderReceipt receipt() {
         return receipt;
+    }
+
+    /** The position in this partition's log up to which the order log has committed its batches. */
+    long orderedEnd() {
+        return orderedEnd;
     }
 
     /** For a new leader. Receipts go to the member that asked in the latest term. */

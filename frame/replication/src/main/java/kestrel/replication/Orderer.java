@@ -45,10 +45,10 @@ final class Orderer implements LogAuthor {
     private static final long BACKLOG_NANOS = 1_000_000_000;
 
     /** A partition's leader that has asked for receipts. */
-    record Asker(Link link, long term, Cursor handover) {}
+    record Asker(Link link, int partition, long term, Cursor handover) {}
 
-    /** The state as of a position of this log. */
-    private record Mark(long end, OrderReceipt receipt) {}
+    /** The state as of a position of this log, with how far each source's log had been taken. */
+    private record Mark(long end, OrderReceipt receipt, List<Cursor> cursors) {}
 
     private final Group group;
     private final Leader leader;
@@ -75,7 +75,7 @@ final class Orderer implements LogAuthor {
     /** The sources since whose last batch the shards have been told to go on with any long work that it left. */
     private final BitSet relieved = new BitSet();
 
-    private OrderReceipt committed = OrderReceipt.NONE;
+    private Mark committed = new Mark(0, OrderReceipt.NONE, List.of());
     private Wiring wiring;
     /** The cursors as of a position of this log, which become the pins when that commits. */
     private List<Cursor> sample = List.of();
@@ -153,7 +153,10 @@ final class Orderer implements LogAuthor {
     }
 
     void sendReceipt(Asker to) {
-        committed.write(to.link.begin(MessageType.ORDERED));
+        long orderedEnd = to.partition < committed.cursors.size()
+                ? committed.cursors.get(to.partition).position()
+                : 0;
+        committed.receipt.write(to.link.begin(MessageType.ORDERED)).varint(orderedEnd);
         to.link.send();
     }
 
@@ -336,21 +339,21 @@ final class Orderer implements LogAuthor {
     }
 
     private void mark() {
-        uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp())));
+        uncommitted.add(new Mark(log.log.end(), machine.receipt(log.lastStamp()), state.feedback.toList()));
     }
 
-    /** At once to a partition whose own batch has committed, since its reads wait for that. The others hear at the next tick. */
+    /** At once to a partition whose own batch has committed, since its reads and transfers wait for that. The others hear at the next tick. */
     private void sendReceipts() {
-        OrderReceipt before = committed;
+        OrderReceipt before = committed.receipt;
         while (!uncommitted.isEmpty() && uncommitted.getFirst().end <= log.commit()) {
-            committed = uncommitted.removeFirst().receipt;
+            committed = uncommitted.removeFirst();
         }
+        OrderReceipt now = committed.receipt;
         for (int source = 0;
-                committed.stamp() != before.stamp()
-                        && source < committed.batchStamps().size();
+                now.stamp() != before.stamp() && source < now.batchStamps().size();
                 source++) {
             Asker asker = askers.get(source);
-            if (asker != null && !before.covers(committed.batchStamps().get(source))) {
+            if (asker != null && !before.covers(now.batchStamps().get(source))) {
                 sendReceipt(asker);
             }
         }

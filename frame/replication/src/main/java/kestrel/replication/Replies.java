@@ -19,7 +19,7 @@ final class Replies {
     static final int CONGESTED_BYTES = 1 << 20;
 
     private static final int LASTING = 1;
-    /** A standby may be away for hours. The oldest replies are then dropped, whose callers have long given up. */
+    /** A standby or the order log may be away for hours. The oldest replies are then dropped, whose callers have long given up. */
     private static final int MOST_AWAITING_BYTES = 16 << 20;
 
     private record Lasting(long batchEnd, int origin, Encoder message) {
@@ -39,7 +39,7 @@ final class Replies {
     private final List<@Nullable Link> links = new ArrayList<>();
     private final ArrayDeque<Held> sealed = new ArrayDeque<>();
     private final ArrayDeque<Held> unused = new ArrayDeque<>();
-    private final ArrayDeque<Lasting> awaitingStandby = new ArrayDeque<>();
+    private final ArrayDeque<Lasting> awaitingCopies = new ArrayDeque<>();
     private long awaitingBytes;
     private long heldBytes;
     private final Decoder reader = new Decoder();
@@ -95,7 +95,7 @@ final class Replies {
         }
     }
 
-    /** @param lasting whether the reply must also wait for the standby site */
+    /** @param lasting whether the reply must also wait for any order log and standby site */
     static void write(int origin, boolean lasting, Encoder message, Encoder to) {
         to.varint(origin << 1 | (lasting ? LASTING : 0)).blob(message);
     }
@@ -111,10 +111,10 @@ final class Replies {
         }
     }
 
-    /** @param copied the end of what the standby site has, or of the log if no reply need wait for that */
-    void release(long commit, long copied) {
-        while (!awaitingStandby.isEmpty() && awaitingStandby.getFirst().batchEnd <= copied) {
-            Lasting due = awaitingStandby.removeFirst();
+    /** @param lastingEnd the end of what any order log and standby site both have */
+    void release(long commit, long lastingEnd) {
+        while (!awaitingCopies.isEmpty() && awaitingCopies.getFirst().batchEnd <= lastingEnd) {
+            Lasting due = awaitingCopies.removeFirst();
             awaitingBytes -= due.bytes();
             send(links.get(due.origin), message.wrap(due.message));
         }
@@ -124,8 +124,8 @@ final class Replies {
             while (reader.hasRemaining()) {
                 int address = reader.count();
                 reader.blob(message);
-                if ((address & LASTING) != 0 && held.batchEnd > copied) {
-                    awaitStandby(
+                if ((address & LASTING) != 0 && held.batchEnd > lastingEnd) {
+                    awaitCopies(
                             new Lasting(held.batchEnd, address >> 1, new Encoder(message.remaining()).raw(message)));
                 } else {
                     send(links.get(address >> 1), message);
@@ -137,11 +137,11 @@ final class Replies {
         }
     }
 
-    private void awaitStandby(Lasting reply) {
-        awaitingStandby.add(reply);
+    private void awaitCopies(Lasting reply) {
+        awaitingCopies.add(reply);
         awaitingBytes += reply.bytes();
         while (awaitingBytes > MOST_AWAITING_BYTES) {
-            awaitingBytes -= awaitingStandby.removeFirst().bytes();
+            awaitingBytes -= awaitingCopies.removeFirst().bytes();
         }
     }
 

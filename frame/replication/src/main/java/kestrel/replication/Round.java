@@ -64,6 +64,7 @@ final class Round {
 
     WitnessRequest.@Nullable Report witnessReport;
 
+    boolean lacksOrderLog;
     final BitSet liveShards = new BitSet();
     final BitSet congestedOrigins = new BitSet();
 

@@ -236,13 +236,19 @@ final class Sequencer implements LogAuthor {
         if (nowNanos >= sealAt() && running.isEmpty()) {
             sendOff(false, nowNanos);
         }
-        long copied = decidedVenue.sites().isBound() ? copiedByStandby : log.commit();
-        replies.release(log.commit(), copied);
-        courier.step(log.commit(), copied, nowNanos);
+        long lastingEnd = lastingEnd(copiedByStandby);
+        replies.release(log.commit(), lastingEnd);
+        courier.step(log.commit(), lastingEnd, nowNanos);
         if (handover != null) {
             orderWatch.ask(group.term(), handover, log.commit());
         }
         echo.step(Objects.requireNonNull(state.venue()).version(), log.log.end(), log.commit());
+    }
+
+    /** How much of this log would outlast a promotion or a restore. Both end where the order log does, if there is one. */
+    private long lastingEnd(long copiedByStandby) {
+        long copied = decidedVenue.sites().isBound() ? copiedByStandby : log.commit();
+        return handover == null ? copied : Math.min(copied, orderWatch.orderedEnd());
     }
 
     /** The rest of a turn. */
@@ -471,6 +477,7 @@ final class Sequencer implements LogAuthor {
         round.heaps = census.heaps();
         round.takenVersions = leaders.takenVersions();
         census.copyLive(round.liveShards);
+        round.lacksOrderLog = census.isMatchingStalled();
         replies.findCongested(round.congestedOrigins);
         round.rationedKeys.clear();
         round.rationedConnections.clear();

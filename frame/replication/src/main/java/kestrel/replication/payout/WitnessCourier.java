@@ -69,12 +69,12 @@ public final class WitnessCourier {
         }
     }
 
-    /** {@code copied} is the end of what the standby has, or the commit if nothing need wait for one. */
-    public void step(long commit, long copied, long nowNanos) {
+    /** {@code lastingEnd} is the end of what any order log and standby site both have. */
+    public void step(long commit, long lastingEnd, long nowNanos) {
         while (!uncommitted.isEmpty() && uncommitted.getFirst().batchEnd <= commit) {
             recordedCount = uncommitted.removeFirst().count;
         }
-        if (waiting != null && waitsForPosition <= Math.min(commit, copied)) {
+        if (waiting != null && waitsForPosition <= Math.min(commit, lastingEnd)) {
             start(waiting, nowNanos);
             waiting = null;
         } else if (nowNanos >= overdueAt) {

@@ -130,7 +130,8 @@ public final class TransferRequests {
     }
 
     private @Nullable Reason refusal() {
-        if (state.isPaused()) {
+        // Without the order log a transfer could take effect, but could not be confirmed.
+        if (state.isPaused() || context.lacksOrderLog()) {
             return Reason.SHARD_RECOVERING;
         }
         return context.pressure();

@@ -11,6 +11,6 @@
 | `/v1/status` lost an order's label when the order ended | A receipt had no room for it | From the rules of 0.7.0 it has, at the label's length and one byte |
 
 The label could have been looked up in the shard's log instead, with no new format. That would have turned each status of an ended order, which firms ask for by the thousand after a reconnect, from a read of memory into a search of files.
-The receipts of FIX orders still leave the label out, since it is the ClOrdID that their session already has, and 20 characters would make each about half as large again.
+A first fix left FIX orders out, since their session has the ClOrdID and 20 characters make a receipt half as large again. But a firm's other programs ask over HTTP, and got no label. Every order now keeps it.
 
-**Test.** `OrderFeedTest.aRequestIsRecordedWithWhatWasSentAndNothingElse`, `AuctionsTest`, and `OnceTest.anOrderThatHasEndedKeepsItsLastLabelBeforeAndAfterItsReceiptIsFiled`.
+**Test.** `OrderFeedTest.aRequestIsRecordedWithWhatWasSentAndNothingElse`, `AuctionsTest`, and `OnceTest.anOrderThatHasEndedKeepsItsLastLabelBeforeAndAfterItsReceiptIsFiled` and `anOrderThatCameThroughFixKeepsItsLabelOnceItHasEnded`.

@@ -1,5 +1,6 @@
 package kestrel.funds;
 
+import kestrel.protocol.OrderField;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -375,6 +376,21 @@ class OnceTest extends Story {
 
         assertThat(fate(1).outcome()).isEqualTo(Outcome.FILLED);
         assertThat(fate(1).order()).isEqualTo(ended);
+    }
+
+    @Test
+    void anOrderThatCameThroughFixKeepsItsLabelOnceItHasEnded() {
+        Request order = buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("ORD-20270109-10000001"));
+        answers(order.with(OrderField.ORIGIN, Integer.toUnsignedLong(-7)), sell(2, BTC_USD, 10, 5));
+        OrderState ended = new OrderState("ORD-20270109-10000001", 10, 5, 5, 50);
+        assertThat(fate(1).order()).isEqualTo(ended);
+
+        passMillis(3000);
+        failOver();
+
+        assertThat(fate(1).order()).isEqualTo(ended);
+        assertThat(client.ask(new AccountCall.ReadFate(1, ANN, 1, true, -7, 0)))
+                .isEqualTo(new AccountReply.FateOf(1, fate(1)));
     }
 
     private Fate fate(long id) {

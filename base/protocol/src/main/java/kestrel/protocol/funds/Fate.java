@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome how it ended
  * @param side a new order's
  * @param target of a cancel or replace
- * @param order a new order as it stands, or as it ended, when one of FIX has no label any more. For a replace, the terms asked
+ * @param order a new order as it stands, or as it ended. For a replace, the terms asked
  *     for. For a mass cancel, {@code total} is how many removals it sent
  */
 public record Fate(

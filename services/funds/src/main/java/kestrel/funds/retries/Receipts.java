@@ -234,12 +234,9 @@ public final class Receipts {
         receipts.set(receipt, FILLED_VALUE, filledValue);
     }
 
-    /**
-     * For an order that has just finished. A FIX order has an origin, and its label is left out: that is its ClOrdID, which its session
-     * knows, and would make nearly every such receipt half as large again.
-     */
+    /** For an order that has just finished. */
     public void keepLabel(int receipt, OrderNotes open, int note) {
-        String label = originOf(receipt) == 0 && rules.keepLabelsInReceipts() ? open.label(note) : "";
+        String label = rules.keepLabelsInReceipts() ? open.label(note) : "";
         if (!label.isEmpty()) {
             labels.addLabel(receipts.keyA(receipt), receipts.keyB(receipt), label);
         }

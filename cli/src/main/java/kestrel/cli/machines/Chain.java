@@ -59,6 +59,8 @@ final class Chain {
 
     private long[] spentNanos = new long[Stage.values().length];
     private long lapNanos;
+    private long fundsLogBytes;
+    private long shardLogBytes;
 
     Chain(Venue venue) {
         int shardCount = venue.listing().shards();
@@ -87,6 +89,12 @@ final class Chain {
         List<Decoder> slices =
                 pilot.slices.stream().map(slice -> Decoder.of(slice.toArray())).toList();
         steps.add(new Step(messages, nowNanos, pilot.stamp, Decoder.of(pilot.body.toArray()), slices, effects));
+        fundsLogBytes += pilot.body.size()
+                + pilot.slices.stream()
+                        .limit(shards.size())
+                        .mapToLong(Encoder::size)
+                        .sum();
+        shardLogBytes += results.stream().mapToLong(Encoder::size).sum();
         for (List<Encoder> part : List.of(List.of(pilot.body, pilot.replies), pilot.slices, results, trades, ledger)) {
             for (Encoder bytes : part) {
                 digest.update(bytes.array(), 0, bytes.size());
@@ -127,7 +135,8 @@ final class Chain {
                 .distinct()
                 .count();
         Invariant.check(copies == 1, "all copies of funds are equal");
-        return "digest %08x, %d denied".formatted(digest.getValue(), pilot.denied);
+        return "digest %08x, %d denied, %d MB in the funds log, %d in the shards' logs"
+                .formatted(digest.getValue(), pilot.denied, fundsLogBytes / 1_000_000, shardLogBytes / 1_000_000);
     }
 
     private void match() {

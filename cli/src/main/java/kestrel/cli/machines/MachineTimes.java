@@ -2,6 +2,7 @@ package kestrel.cli.machines;
 
 import java.io.File;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -24,16 +25,22 @@ public final class MachineTimes {
     /** Requests in a row for one build. */
     static final int TURN = 20_000;
 
-    private static final int WARMING_TURNS = 120;
+    private static final int WARMING_TURNS = Integer.getInteger("warming", 120);
     private static final int TIMED_TURNS = Integer.getInteger("turns", 100);
+
+    private static final List<String> APIS =
+            List.of(System.getenv().getOrDefault("API", "binary").split(",", -1));
 
     private MachineTimes() {}
 
     /** Takes a workload, batch sizes with commas, accounts, a seed, and then each build's class path. */
     public static void main(String[] args) {
         List<Object> rigs = Arrays.stream(args, 4, args.length)
-                .parallel()
-                .map(classPath -> load(classPath, args[0], Long.parseLong(args[2]), Long.parseLong(args[3])))
+                .flatMap(classPath -> APIS.stream().map(api -> List.of(classPath, api)))
+                .toList()
+                .parallelStream()
+                .map(rig ->
+                        load(rig.getFirst(), args[0], Long.parseLong(args[2]), Long.parseLong(args[3]), rig.getLast()))
                 .toList();
         int[] batchSizes =
                 Stream.of(args[1].split(",", -1)).mapToInt(Integer::parseInt).toArray();
@@ -90,17 +97,17 @@ public final class MachineTimes {
         return turns.stream().mapToDouble(figure).sorted().toArray()[turns.size() / 2];
     }
 
-    /** This program's own classes come last, so that a build from before the rig gets it from there. */
-    private static Object load(String classPath, String workload, long accounts, long seed) {
-        URL own = MachineTimes.class.getProtectionDomain().getCodeSource().getLocation();
-        URL[] urls = Stream.concat(
-                        Stream.of(classPath.split(File.pathSeparator, -1)).map(MachineTimes::url), Stream.of(own))
+    private static Object load(String classPath, String workload, long accounts, long seed, String api) {
+        URL[] urls = Stream.of(classPath.split(File.pathSeparator, -1))
+                .map(MachineTimes::url)
                 .toArray(URL[]::new);
         try {
-            return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader())
+            Constructor<?> rig = new URLClassLoader(urls, ClassLoader.getPlatformClassLoader())
                     .loadClass(Rig.class.getName())
-                    .getConstructor(String.class, long.class, long.class)
-                    .newInstance(workload, accounts, seed);
+                    .getConstructors()[0];
+            // The rig of 0.6.0 reads its one API from the environment.
+            return rig.newInstance(
+                    Arrays.copyOf(new Object[] {workload, accounts, seed, api}, rig.getParameterCount()));
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot run the rig on " + classPath, e);
         }

@@ -18,6 +18,7 @@ import kestrel.protocol.OrderField;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
@@ -25,17 +26,17 @@ import kestrel.protocol.funds.RequestRun;
 
 /**
  * Sends {@code bench}'s traffic through one build's {@link Chain}. {@link MachineTimes} loads it once for each build, so it
- * offers only the JDK's interfaces, and calls only what release 0.5.0 has too.
+ * offers only the JDK's interfaces.
  */
 public final class Rig implements IntFunction<long[]>, Supplier<String> {
     private static final Key KEY = new Key("operator", "", Key.Access.OPERATE, 0, Long.MAX_VALUE);
-    private static final String API = System.getenv().getOrDefault("API", "binary");
     private static final int PAIRS = 400;
     private static final int SHARDS = 40;
     private static final int RATE = 300_000;
     private static final int SENDERS = 4;
     private static final int DEPOSITS_PER_BATCH = 3900;
 
+    private final String api;
     private final Chain chain;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Encoder> messages = new ArrayList<>();
@@ -54,7 +55,8 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
         }
     }
 
-    public Rig(String workloadName, long accounts, long seed) {
+    public Rig(String workloadName, long accounts, long seed, String api) {
+        this.api = api;
         Workload workload = Workload.parse(workloadName);
         Listing listing = ListingFiles.standard(PAIRS, 1, SHARDS);
         chain = new Chain(new Venue(1, listing, List.of(KEY), new Placement(List.of())));
@@ -87,7 +89,7 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     /** Ends the run, and says what it wrote. */
     @Override
     public String get() {
-        return chain.finish();
+        return api + ", " + chain.finish();
     }
 
     private void runBatch(int size) {
@@ -114,16 +116,39 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
     }
 
     /** A FIX session's stored messages are left out. */
-    private static Request asSentThroughApi(Request request) {
-        return switch (API) {
+    private Request asSentThroughApi(Request request) {
+        return switch (api) {
             case "binary" -> request;
             case "websocket" -> request.with(RequestOptions.NONE.withOnce());
-            case "fix" ->
-                request.with(RequestOptions.NONE.withOnce().withLabel(Long.toString(request.clientOrderId)))
-                        .with(OrderField.ORIGIN, (1L << 31) + request.number)
-                        .with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
-            default -> throw new IllegalArgumentException("API must be binary, websocket or fix");
+            case "fix-numbers" -> asFix(request, Long.toString(request.clientOrderId));
+            case "fix" -> asFixWithTextIds(request);
+            default ->
+                throw new IllegalArgumentException("API must list some of binary, websocket, fix and fix-numbers");
         };
+    }
+
+    private static Request asFix(Request request, String clOrdId) {
+        return request.with(RequestOptions.NONE.withOnce().withLabel(clOrdId))
+                .with(OrderField.ORIGIN, (1L << 31) + request.number)
+                .with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
+    }
+
+    private static Request asFixWithTextIds(Request request) {
+        String clOrdId = textOf(request.clientOrderId);
+        String order = textOf(request.order());
+        request.clientOrderId = TextIds.narrow(TextIds.hash(clOrdId));
+        asFix(request, clOrdId).with(OrderField.NAME_CHECK, Integer.toUnsignedLong(TextIds.checkOf(order)));
+        if (request.action != Action.NEW) {
+            request.target = TextIds.narrow(TextIds.hash(order));
+            request.with(request.options.withFields(request.options
+                    .fields()
+                    .with(OrderField.TARGET_NAME, order.getBytes(java.nio.charset.StandardCharsets.US_ASCII))));
+        }
+        return request;
+    }
+
+    private static String textOf(long id) {
+        return "ORD-20270109-" + (10_000_000 + id);
     }
 
     private void call(int connection, Call call) {

@@ -1,6 +1,5 @@
 package kestrel.funds;
 
-import kestrel.protocol.OrderField;
 import static kestrel.funds.FakeVenue.BTC_USD;
 import static kestrel.funds.FakeVenue.ETH_USD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
+import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;

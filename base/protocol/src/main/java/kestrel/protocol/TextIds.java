@@ -16,8 +16,15 @@ public final class TextIds {
 
     /** Positive, and above the numbers that clients commonly count with. */
     public static long hash(String text) {
-        byte[] digest = SHA_256.get().digest(text.getBytes(StandardCharsets.ISO_8859_1));
-        return Bytes.getLong(digest, 0) >>> 1 | WIDE;
+        byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+        return hash(bytes, 0, bytes.length);
+    }
+
+    /** The same for a text of one character a byte. */
+    public static long hash(byte[] text, int from, int length) {
+        MessageDigest digest = SHA_256.get();
+        digest.update(text, from, length);
+        return Bytes.getLong(digest.digest(), 0) >>> 1 | WIDE;
     }
 
     public static long narrow(long hash) {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.api.ApiKind;
+import kestrel.bench.api.PlacedOrders;
 import kestrel.bench.fleet.Fleet;
 import kestrel.bench.load.Generators;
 import kestrel.bench.load.Guest;
@@ -46,6 +48,7 @@ public final class Run implements AutoCloseable {
     private final Settings settings;
     private final Population population;
     private final Origin origin;
+    private final PlacedOrders placed;
     private final ParallelChecker checker;
     private final Generators load;
     private final Summary summary = new Summary();
@@ -78,8 +81,10 @@ public final class Run implements AutoCloseable {
                 settings.connectionCount(),
                 settings.spin,
                 settings.guestPairs > 0);
+        ApiEndpoints endpoints = target.entrance(settings.api);
+        placed = endpoints.placed;
         load = settings.fleet == null
-                ? new Load(plan, 0, plan.threads(), target.clientOptions(), target.entrance(settings.api), origin)
+                ? new Load(plan, 0, plan.threads(), target.clientOptions(), endpoints, origin)
                 : new Fleet(settings.fleet, plan, target, origin);
         long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
@@ -108,7 +113,7 @@ public final class Run implements AutoCloseable {
             funding.fund(load);
         }
         load.awaitConnections();
-        load.cancel(openOrders());
+        load.cancel(listedOrders());
         if (!fundsFirst) {
             funding.fund(load);
         }
@@ -179,7 +184,12 @@ public final class Run implements AutoCloseable {
         Progress.say("violation: " + what);
     }
 
+    /** With the ids that this run gave them. */
     public List<OpenOrder> openOrders() {
+        return listedOrders().stream().map(placed::asSent).toList();
+    }
+
+    private List<OpenOrder> listedOrders() {
         List<OpenOrder> orders = new ArrayList<>();
         load.call(client -> client.listOrders(orders::add));
         return orders;
@@ -275,10 +285,11 @@ public final class Run implements AutoCloseable {
         CompletableFuture<List<String>> audit = CompletableFuture.supplyAsync(target::audit);
         load.endRecord();
         FinalState state = checker.finish();
-        Closing closing = new Closing(state);
+        Closing closing = new Closing(state, placed::asSent);
         load.call(closing::list);
         load.disconnect();
-        target.readTrades(trade -> origin.renumber(trade, closing::ledgerTrade));
+        placed.collectTraded();
+        target.readTrades(trade -> placed.asSent(trade, () -> origin.renumber(trade, closing::ledgerTrade)));
         judge(state.verdict());
         if (closing.unsettledRows() > 0) {
             violation(closing.unsettledRows() + " balances are unsettled although settlement has caught up");

@@ -1,6 +1,7 @@
 package kestrel.witness;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import kestrel.checker.FinalState;
 import kestrel.checker.Level;
 import kestrel.client.BlockingClient;
@@ -13,6 +14,7 @@ import kestrel.protocol.ledger.LedgerTrade;
 /** Gives the checker the venue's own listings at the end of a run. One thread at a time may use it. */
 public final class Closing {
     private final FinalState state;
+    private final UnaryOperator<OpenOrder> asSent;
 
     private final WholeBalances balances = new WholeBalances(this::tell);
 
@@ -20,7 +22,13 @@ public final class Closing {
     private long unsettledRows;
 
     public Closing(FinalState state) {
+        this(state, UnaryOperator.identity());
+    }
+
+    /** For a history that knows some orders by other ids than the venue does. */
+    public Closing(FinalState state, UnaryOperator<OpenOrder> asSent) {
         this.state = state;
+        this.asSent = asSent;
     }
 
     /** Records every balance and open order, through a client whose key reads all accounts. */
@@ -72,7 +80,8 @@ public final class Closing {
         state.balance(row.account(), row.asset(), row.total(), row.available(), row.locked());
     }
 
-    private void openOrder(OpenOrder order) {
+    private void openOrder(OpenOrder listed) {
+        OpenOrder order = asSent.apply(listed);
         if (order.level()) {
             Level level = new Level(Terms.of(order.side()), order.price(), order.quantity());
             state.openLevel(order.account(), order.clientOrderId(), order.pair(), level);

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ApiEndpoints {
     private static final int IDS_PER_MICROSECOND = 4;
 
+    public final PlacedOrders placed = new PlacedOrders();
+
     final Credential key;
     final Markets markets;
     private final ApiKind api;

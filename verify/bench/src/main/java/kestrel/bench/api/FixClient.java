@@ -50,6 +50,7 @@ final class FixClient implements ApiClient {
     private final String name;
     private final Wire wire = new Wire();
     private final OpenRequests requests;
+    private final ClOrdIds ids;
     private final FixReports reports;
     private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
@@ -73,7 +74,8 @@ final class FixClient implements ApiClient {
         addresses = entrance.addresses(Endpoints::fix);
         name = "bench-" + seat.number();
         requests = new OpenRequests(seat.listener(), _ -> {});
-        reports = new FixReports(entrance.markets, requests::tell);
+        ids = entrance.placed.newSession();
+        reports = new FixReports(entrance.markets, ids, requests::tell);
         ticker = seat.loop().netty().scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -90,6 +92,9 @@ final class FixClient implements ApiClient {
         }
         while (!unanswered.isEmpty() && unanswered.element().open.answered) {
             unanswered.remove();
+        }
+        if (request.action == Action.NEW) {
+            ids.onPlaced(request.clientOrderId);
         }
         Sent sent = new Sent(nextOut++, System.currentTimeMillis(), open);
         unanswered.add(sent);
@@ -292,13 +297,16 @@ final class FixClient implements ApiClient {
         if (again) {
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
         }
-        wire.put(FIX44Tags.Account, request.account).put(FIX44Tags.ClOrdID, request.clientOrderId);
+        wire.put(FIX44Tags.Account, request.account)
+                .put(FIX44Tags.ClOrdID, ids.name(request.clientOrderId, request.order()));
         wire.put(FIX44Tags.Symbol, markets.pair(request.pair).name()).putTime(FIX44Tags.TransactTime, sent.millis);
         if (request.action == Action.NEW) {
             wire.put(FIX44Tags.Side, request.side == Side.BUY ? '1' : '2')
                     .put(FIX44Tags.TimeInForce, "1341".charAt(request.tif.ordinal()));
+        } else if (ids.isOwn(request.target)) {
+            wire.put(FIX44Tags.OrigClOrdID, ids.name(request.target, request.target));
         } else {
-            wire.put(FIX44Tags.OrigClOrdID, request.target);
+            wire.put(FIX44Tags.OrderID, request.target);
         }
         if (request.action != Action.CANCEL) {
             wire.put(FIX44Tags.OrderQty, request.quantity, markets.lotSize(request.pair))

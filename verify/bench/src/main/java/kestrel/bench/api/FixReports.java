@@ -17,9 +17,10 @@ import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one FIX session's messages as the reports of the binary protocol, for the checker. Its ClOrdIDs must be numbers. */
+/** Reads one FIX session's messages as the reports of the binary protocol, for the checker. Its ClOrdIDs are numbers, or {@link ClOrdIds}. */
 public final class FixReports {
     private final Markets markets;
+    private final ClOrdIds ids;
     private final Consumer<Report> listener;
     private final Report report = new Report();
     private IntFunction<@Nullable CharSequence> message = _ -> null;
@@ -32,7 +33,12 @@ public final class FixReports {
     private long replacedOrder;
 
     public FixReports(Markets markets, Consumer<Report> listener) {
+        this(markets, new ClOrdIds(), listener);
+    }
+
+    FixReports(Markets markets, ClOrdIds ids, Consumer<Report> listener) {
         this.markets = markets;
+        this.ids = ids;
         this.listener = listener;
     }
 
@@ -47,20 +53,20 @@ public final class FixReports {
         pair = markets.pair(get(FIX44Tags.Symbol).toString()).id();
         char execType = get(FIX44Tags.ExecType).charAt(0);
         if (execType == '8') {
-            deny(number(FIX44Tags.ClOrdID));
+            deny(request());
             return;
         }
         CharSequence execId = get(FIX44Tags.ExecID);
         int seqAt = indexOf('.', execId, 0) + 1;
         pairSeq = Long.parseLong(execId, seqAt, indexOf('.', execId, seqAt), 10);
-        long order = number(FIX44Tags.OrderID);
+        long order = order();
         Side side = get(FIX44Tags.Side).charAt(0) == '1' ? Side.BUY : Side.SELL;
         boolean amended = fields.apply(FIX44Tags.OrigClOrdID) != null;
         if (execType == '0' || amended) {
             accept(markets.pair(pair).paidAsset(side));
         }
         if (amended) {
-            replace = number(FIX44Tags.ClOrdID);
+            replace = request();
             replacedOrder = order;
         }
         boolean maker = execType == 'F' && fill(order, side);
@@ -89,6 +95,23 @@ public final class FixReports {
         deny(request.clientOrderId);
     }
 
+    private long request() {
+        return ClOrdIds.requestOf(get(FIX44Tags.ClOrdID));
+    }
+
+    private long order() {
+        CharSequence clOrdId = get(FIX44Tags.ClOrdID);
+        long orderId = number(FIX44Tags.OrderID);
+        if (!ClOrdIds.isText(clOrdId)) {
+            return orderId;
+        }
+        long order = ClOrdIds.orderOf(clOrdId);
+        if (orderId != ids.orderIdOf(order)) {
+            throw new IllegalStateException("the report of " + clOrdId + " has another order's OrderID, " + orderId);
+        }
+        return order;
+    }
+
     private boolean fill(long order, Side side) {
         Report fill = event(Event.FILL, order, side);
         fill.price = markets.ticks(pair, get(FIX44Tags.LastPx));
@@ -99,6 +122,7 @@ public final class FixReports {
                 get(FIX44Tags.Commission).toString());
         fill.maker = get(FIX44Tags.LastLiquidityInd).charAt(0) == '1';
         boolean maker = fill.maker;
+        ids.onTraded(order);
         listener.accept(fill);
         return maker;
     }
@@ -115,16 +139,16 @@ public final class FixReports {
     private void readCancelReject() {
         pair = markets.pair(detail("symbol=")).id();
         if (detail("pair_seq=").isEmpty()) {
-            deny(number(FIX44Tags.ClOrdID));
+            deny(request());
             return;
         }
         pairSeq = Long.parseLong(detail("pair_seq="));
         accept(detail("asset=").isEmpty() ? 0 : markets.asset(detail("asset=")).id());
-        done(number(FIX44Tags.ClOrdID), null, Outcome.valueOf(word()));
+        done(request(), null, Outcome.valueOf(word()));
     }
 
     private void accept(int lockedAsset) {
-        Report accepted = answer(Event.ACCEPTED, number(FIX44Tags.ClOrdID));
+        Report accepted = answer(Event.ACCEPTED, request());
         accepted.locked = units(lockedAsset, detail("locked="));
         listener.accept(accepted);
     }

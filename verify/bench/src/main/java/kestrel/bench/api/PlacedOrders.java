@@ -1,0 +1,57 @@
+package kestrel.bench.api;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.protocol.funds.OpenOrder;
+import kestrel.protocol.ledger.LedgerTrade;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Gives the venue's listings the ids that a run's generator gave. They differ for the orders of FIX sessions, which the venue knows by
+ * a hash. An id that no session can account for stays as it is, for the checker to find.
+ */
+public final class PlacedOrders {
+    private static final long NONE = 0;
+
+    private final List<ClOrdIds> sessions = new CopyOnWriteArrayList<>();
+    private final ClOrdIds hashing = new ClOrdIds();
+    private final Long2LongHashMap traded = new Long2LongHashMap(NONE);
+
+    /** Safe from any thread. */
+    ClOrdIds newSession() {
+        ClOrdIds session = new ClOrdIds();
+        sessions.add(session);
+        return session;
+    }
+
+    public OpenOrder asSent(OpenOrder listed) {
+        String label = listed.state().label();
+        if (!ClOrdIds.isText(label) || hashing.hashOf(ClOrdIds.orderOf(label)) != listed.clientOrderId()) {
+            return listed;
+        }
+        return new OpenOrder(
+                listed.account(),
+                ClOrdIds.orderOf(label),
+                listed.pair(),
+                listed.side(),
+                listed.state(),
+                listed.expiresAt(),
+                listed.firstTradeSeq());
+    }
+
+    /** Call it once the sessions have ended, and before {@link #asSent(LedgerTrade, Runnable)}. */
+    public void collectTraded() {
+        sessions.forEach(session -> session.addTradedTo(traded));
+    }
+
+    /** The trade has the generator's ids while the action runs. The ledger's reader needs its own back for the next. */
+    public void asSent(LedgerTrade trade, Runnable action) {
+        long maker = trade.makerOrder;
+        long taker = trade.takerOrder;
+        trade.makerOrder = traded.getOrDefault(maker, maker);
+        trade.takerOrder = traded.getOrDefault(taker, taker);
+        action.run();
+        trade.makerOrder = maker;
+        trade.takerOrder = taker;
+    }
+}

@@ -7,7 +7,6 @@ A fault test may be replaced only by one as strict, and someone other than its a
 
 | Check | What it no longer sees | Why |
 |---|---|---|
-| `Evidence.mayBeStale` | A wrong `stale` on a venue of several partitions, in a run with clock faults | It measured in true time what the order log measures between stamps, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md). A strict one needs the batch's stamp |
 | `MarkKeeper` | It has no test of its own | Its tests went with the notices. It serves only venues that have yet to finalize |
 | `Statements`, in `sim --upgrade-from` only | A listed fill that lacks its uncross mark | Gateways of 0.6.0 cannot give it |
 
@@ -29,5 +28,6 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `LedgerCheck` | A frozen account's stop may be a taker, as its resting order may be a maker |
 | The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
 | `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |
+| `Evidence.mayBeStale` | It measured lateness in true time, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md) whose clocks had jumped. It now requires over a second from the stamp of the request's batch (`Lateness`) in every run, and in true time too where clocks are true. Not yet reviewed |
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
 | `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |

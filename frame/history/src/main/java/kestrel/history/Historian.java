@@ -37,7 +37,7 @@ public final class Historian implements Agent {
         FAILED
     }
 
-    private static final String LACKING = "its archive lacks entries that another copy may have";
+    private static final String LACKING = "it lacks entries that another copy may have";
     private static final int MAX_SEARCHES = 256;
     private static final long WAIT_NANOS = 200_000_000;
     private static final long POLL_NANOS = 1_000_000;
@@ -199,10 +199,16 @@ public final class Historian implements Agent {
             searcher = host.archiveWatch.newWorker("search");
         }
 
+        // The files may be filled in while the worker reads them, so a verdict at the end alone could be about other
+        // files.
+        boolean wasSure = source.store().confirmsLack(List.of());
         running.add(asked);
         searcher.submit(() -> search(asked, log.segments()), out -> {
             if (running.remove(asked)) {
-                boolean isUnsure = asked.passesOver() && !source.store().confirmsLack(asked.lacks.holes());
+                boolean isUnsure = asked.passesOver()
+                        && !(source.store().confirmsLack(asked.lacks.holes())
+                                && wasSure
+                                && log.equals(source.store().log()));
                 asked.answer.accept(isUnsure ? new Encoder().code(Answer.FAILED).text(LACKING) : out);
             }
         });

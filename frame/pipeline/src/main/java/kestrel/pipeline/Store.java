@@ -517,10 +517,15 @@ public final class Store<M extends StateMachine> {
 
     /**
      * Whether no other copy has what this one's archive lacks: all before its start, and the entries at these positions. If not, a search
-     * must not pass over them.
+     * must not pass over them. What the log itself lacks is never confirmed, since it will be copied or made again.
      */
     public boolean confirmsLack(List<Long> holes) {
-        return archiver == null || (log != null && archiver.confirmsLack(log, holes));
+        Log current = log;
+        return current != null
+                && hasWholeLog()
+                && holes.stream().allMatch(hole -> hole < current.start())
+                && (archiver == null || archiver.confirmsLack(current, holes))
+                && peers().stream().filter(this::isRetiredPeer).allMatch(this::hasConsidered);
     }
 
     /** Whether that lane is being rebuilt from the archive. */
@@ -662,7 +667,11 @@ public final class Store<M extends StateMachine> {
 
     /** The same, for a retired twin, whose record may reach further back than any other's. Call it until it can. */
     boolean canSpare(String retiredTwin) {
-        return (archiver == null || archiver.hasConsidered(retiredTwin)) && isWhole();
+        return hasConsidered(retiredTwin) && isWhole();
+    }
+
+    private boolean hasConsidered(String retiredTwin) {
+        return archiver == null || archiver.hasConsidered(retiredTwin);
     }
 
     /** Whether its log has been read back, with no damage found since. */

@@ -214,7 +214,11 @@ final class Clerk {
                     // To the checker, that sets the state of each pair.
                     pairs.stream()
                             .map(pair -> venue.listing().pairs().get(pair.id()))
-                            .forEach(pair -> evidence.operating(new SetPairState(pair.id(), pair.state())));
+                            .map(pair -> new SetPairState(pair.id(), pair.state()))
+                            .forEach(change -> {
+                                evidence.operating(change);
+                                evidence.operated(change);
+                            });
                 }
                 later(() -> inTurn(operations.subList(1, operations.size()), then));
             });

@@ -198,6 +198,11 @@ final class Cluster {
         machines.forEach(this::readLogs);
     }
 
+    LogAgreement currentLogs() {
+        readLogs();
+        return logs;
+    }
+
     void readLogs(Machine machine) {
         machine.logs().forEach(log -> logs.check(log, world.nanos()));
     }

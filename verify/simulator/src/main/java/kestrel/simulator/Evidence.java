@@ -23,6 +23,7 @@ import kestrel.protocol.Request;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.operate.Operation;
+import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.operate.SetPairState;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -32,6 +33,7 @@ import kestrel.witness.Terms;
 /** All that the clients of a run send and get back, on its way to the independent checker. */
 final class Evidence {
     private final World world;
+    private final Lateness lateness;
     private final boolean trueClocks;
     private final boolean tracesClients;
     private final Checker checker;
@@ -44,6 +46,9 @@ final class Evidence {
     /** By pair, until when some partition may have accepted what its shard no longer took. */
     private final Map<Integer, Long> restrictedUntilNanos = new HashMap<>();
 
+    /** The same for a halt of the whole venue. */
+    private long haltingUntilNanos;
+
     private boolean complete = true;
     private boolean finished;
     private int openReads;
@@ -53,7 +58,8 @@ final class Evidence {
     private long finishedRequests;
     private long faultRefusals;
 
-    Evidence(World world, Blueprint blueprint, boolean trueClocks, boolean tracesClients) {
+    Evidence(World world, Blueprint blueprint, Lateness lateness, boolean trueClocks, boolean tracesClients) {
+        this.lateness = lateness;
         this.trueClocks = trueClocks;
         this.world = world;
         this.tracesClients = tracesClients;
@@ -141,13 +147,13 @@ final class Evidence {
         }
     }
 
-    /** The order log measures lateness between stamps, which follow the true time only while no clock is tampered with. */
+    /** A request must be late by the stamps, as the order log measures it. With true clocks it must be late in true time too. */
     private boolean mayBeStale(Report report) {
         long sentNanos = firstSentNanos.getOrDefault(List.of(report.account, report.clientOrderId), world.nanos());
         return (partitions > 1 || world.rarePaths().containsKey(RarePath.LOG_FORKED))
-                && (!trueClocks
-                        || world.nanos() - sentNanos >= ClientRecorder.LATE_NANOS
-                        || sentNanos < restrictedUntilNanos.getOrDefault(report.pair, 0L));
+                && (sentNanos < Math.max(haltingUntilNanos, restrictedUntilNanos.getOrDefault(report.pair, 0L))
+                        || ((!trueClocks || world.nanos() - sentNanos >= ClientRecorder.LATE_NANOS)
+                                && lateness.isOverASecond(report)));
     }
 
     private void noteRestriction(Operation operation, long untilNanos) {
@@ -155,6 +161,8 @@ final class Evidence {
                 && set.state() != PairState.OPEN
                 && set.state() != PairState.AUCTION) {
             restrictedUntilNanos.put(set.pair(), untilNanos);
+        } else if (operation instanceof SetHalted(boolean halted) && halted) {
+            haltingUntilNanos = untilNanos;
         }
     }
 

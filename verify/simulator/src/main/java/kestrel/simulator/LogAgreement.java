@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import kestrel.simulator.Program.Seen;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,16 @@ final class LogAgreement {
             reached.put(log.visible(), nowNanos);
         }
         log.readOn().forEach(entry -> compare(service, entry));
+    }
+
+    Set<String> services() {
+        return entries.keySet();
+    }
+
+    /** All that has been seen, in order. Entries that were trimmed before they could be seen are left out. */
+    List<Seen> entries(String service) {
+        return List.copyOf(
+                entries.getOrDefault(service, Collections.emptyNavigableMap()).values());
     }
 
     /** The furthest that any copy of the log has been seen to reach. */

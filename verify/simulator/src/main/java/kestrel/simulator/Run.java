@@ -126,7 +126,8 @@ public final class Run {
         redundancy = new Redundancy(cluster);
         wrongClocks = new WrongClocks(seed, world, scenario, cluster);
         boolean trueClocks = scenario.hasTrueClocks() && wrongClocks.leavesTimeExact();
-        evidence = new Evidence(world, blueprint, trueClocks, trace != null && trace.withClients());
+        evidence =
+                new Evidence(world, blueprint, Lateness.in(cluster), trueClocks, trace != null && trace.withClients());
 
         treasurer = new Treasurer(world, scenario, blueprint, evidence, controls.has(Feature.HALTS));
         grower = plot.grows() ? new Grower(seed, world, cluster, treasurer) : null;

@@ -150,10 +150,19 @@ final class SimSite {
         return machines.stream().map(Machine::describe).collect(Collectors.joining("\n  ", "\n  ", "\n  ")) + statuses;
     }
 
+    LogAgreement currentLogs() {
+        machines.forEach(this::readLogs);
+        return logs;
+    }
+
+    private void readLogs(Machine machine) {
+        machine.logs().forEach(log -> logs.check(log, world.nanos()));
+    }
+
     private void makeRound() {
         for (Machine machine : machines) {
             machine.startIfDue();
-            machine.logs().forEach(log -> logs.check(log, world.nanos()));
+            readLogs(machine);
         }
         tool.post(() -> spec.members(0)
                 .forEach(member -> inspector.call(

@@ -58,11 +58,11 @@ final class SiteTrader implements Agent, ReportListener {
     private long lastId;
     private long sendAt;
 
-    SiteTrader(World world, Blueprint blueprint, List<Address> gateways) {
+    SiteTrader(World world, Blueprint blueprint, List<Address> gateways, Lateness lateness) {
         pair = blueprint.listing().pairs().getLast();
         host = world.host("trader");
         random = world.newRandom();
-        evidence = new Evidence(world, blueprint, false, false);
+        evidence = new Evidence(world, blueprint, lateness, false, false);
         begin(LongStream.rangeClosed(VAULT, LAST_ACCOUNT)
                 .boxed()
                 .flatMap(account ->

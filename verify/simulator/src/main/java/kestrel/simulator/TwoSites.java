@@ -110,7 +110,8 @@ public final class TwoSites {
         storm = new SiteStorm(world, first, standby, lease);
         loyal = new SiteClient(world, market, first.gateways(), 0);
         roaming = new SiteClient(world, market, bothSites(), 1);
-        trader = withTrader ? new SiteTrader(world, blueprint, bothSites()) : null;
+        Lateness lateness = new Lateness(() -> List.of(first.currentLogs(), standby.currentLogs()));
+        trader = withTrader ? new SiteTrader(world, blueprint, bothSites(), lateness) : null;
     }
 
     public static Result forSeed(long seed, Run.@Nullable Trace trace) {

@@ -447,7 +447,7 @@ class DegradationTest {
                     partitions, matching, shards, shards, 2, 4, gap, gap, gap, List.of(), false, false, tuning);
             Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
             cluster = new Cluster(world, blueprint);
-            evidence = new Evidence(world, blueprint, true, false);
+            evidence = new Evidence(world, blueprint, Lateness.in(cluster), true, false);
             within(Duration.ofSeconds(20), cluster::isLive);
             CursorExpiryCheck grace = new CursorExpiryCheck(world, scenario, cluster);
             List<Trader> traders = List.of(

@@ -60,10 +60,10 @@ class StandbyFolderTest {
     void itsPlacementDoesNotChangeWithItsZones() {
         List<List<String>> first = StandbyFolder.twins(west);
         String moved = first.getFirst().getFirst();
-        String offloadThread = first.getFirst().getLast();
+        String partner = first.getFirst().getLast();
         List<ProcessSpec> members = west.members().stream()
                 .map(process -> process.movedTo(
-                        new Address(process.name(), 1), process.name().equals(moved) ? offloadThread : process.name()))
+                        new Address(process.name(), 1), process.name().equals(moved) ? partner : process.name()))
                 .toList();
 
         west.setMembers(members);

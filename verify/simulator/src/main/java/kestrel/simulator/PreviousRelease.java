@@ -2,13 +2,11 @@ package kestrel.simulator;
 
 import java.io.IOException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.platform.Platform;
 import kestrel.protocol.Rulebook;
 
 /** The release before this one, loaded from its own jars. The two share only the interfaces of the simulated machine. */
@@ -21,7 +19,7 @@ public record PreviousRelease(Program.Installation installation, Rulebook rulebo
                 jars.add(jar.toUri().toURL());
             }
         }
-        ClassLoader loader = new Loader(jars);
+        ClassLoader loader = new ReleaseLoader(jars);
         PreviousRelease release = new PreviousRelease(
                 (Program.Installation) constant(loader, NodeProgram.class, "INSTALLATION"),
                 (Rulebook) constant(loader, Rulebook.class, "LATEST"));
@@ -37,19 +35,6 @@ public record PreviousRelease(Program.Installation installation, Rulebook rulebo
             return new Crossing(loader, PreviousRelease.class.getClassLoader()).carry(value);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("it has no jars of an earlier release, from 0.6.0 on", e);
-        }
-    }
-
-    private static final class Loader extends URLClassLoader {
-        Loader(List<URL> jars) {
-            super(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
-        }
-
-        @Override
-        protected Class<?> findClass(String name) throws ClassNotFoundException {
-            return name.startsWith(Platform.class.getPackageName() + ".")
-                    ? Platform.class.getClassLoader().loadClass(name)
-                    : super.findClass(name);
         }
     }
 }

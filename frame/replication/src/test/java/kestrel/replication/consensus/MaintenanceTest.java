@@ -56,14 +56,14 @@ class MaintenanceTest {
     /** The member that it reaches cannot tell this from a first return. */
     @ParameterizedTest
     @CsvSource({"a,b", "b,a"})
-    void itWaitsForBothOthersSinceItMayHaveGoneOnWithEither(String offloadThread, String third) {
+    void itWaitsForBothOthersSinceItMayHaveGoneOnWithEither(String partner, String third) {
         begin();
         SimDisk.Image old = trio.host(AWAY).disk().image();
-        List.of(AWAY, offloadThread)
+        List.of(AWAY, partner)
                 .forEach(name -> trio.world.network().cutBothWays(trio.host(third), trio.host(name)));
         trio.runSeconds(2);
         Cursor committed = trio.commit();
-        trio.host(offloadThread).cutPower();
+        trio.host(partner).cutPower();
         trio.host(AWAY).cutPower();
         trio.host(AWAY).disk().restore(old);
         trio.world.network().healAll();
@@ -71,7 +71,7 @@ class MaintenanceTest {
         trio.runSeconds(10);
         assertThat(trio.leader()).isEmpty();
 
-        trio.start(offloadThread);
+        trio.start(partner);
         trio.assertGoesOnFrom(committed);
     }
 

@@ -59,8 +59,7 @@ class MaintenanceTest {
     void itWaitsForBothOthersSinceItMayHaveGoneOnWithEither(String partner, String third) {
         begin();
         SimDisk.Image old = trio.host(AWAY).disk().image();
-        List.of(AWAY, partner)
-                .forEach(name -> trio.world.network().cutBothWays(trio.host(third), trio.host(name)));
+        List.of(AWAY, partner).forEach(name -> trio.world.network().cutBothWays(trio.host(third), trio.host(name)));
         trio.runSeconds(2);
         Cursor committed = trio.commit();
         trio.host(partner).cutPower();

@@ -500,6 +500,11 @@ public final class Client implements Agent {
         return gateway.reconnects();
     }
 
+    /** The longest time so far from losing or leaving a gateway until the next had taken its subscription. */
+    public long longestOutageNanos() {
+        return gateway.longestOutageNanos();
+    }
+
     /** Where the client is connected, or why it is not. */
     public String describe() {
         return failure == null ? gateway.describe() : String.valueOf(failure.getMessage());

@@ -80,6 +80,8 @@ final class Dialer {
     private long silenceSeenNanos;
     private long venueVersion = -1;
     private long connections;
+    private long lostNanos = NEVER;
+    private long longestOutageNanos;
     private String lastProblem = "no gateway has answered yet";
     /** The gateways that have closed a connection since one last served the session, and why the last that was full did. */
     private final BitSet failed = new BitSet();
@@ -115,6 +117,10 @@ final class Dialer {
 
     long reconnects() {
         return Math.max(0, connections - 1);
+    }
+
+    long longestOutageNanos() {
+        return longestOutageNanos;
     }
 
     @Nullable
@@ -299,7 +305,10 @@ final class Dialer {
 
         void hangUp() {
             connection.close();
-            current = current == this ? null : current;
+            if (current == this) {
+                current = null;
+                lostNanos = Math.min(lostNanos, platform.nanos());
+            }
             candidates.remove(this);
         }
 
@@ -373,6 +382,10 @@ final class Dialer {
                 case GatewayMessage.Welcome welcome -> onWelcome(welcome);
                 case GatewayMessage.Status status
                 when current == this -> {
+                    if (lostNanos != NEVER) {
+                        longestOutageNanos = Math.max(longestOutageNanos, platform.nanos() - lostNanos);
+                        lostNanos = NEVER;
+                    }
                     failed.clear();
                     fullness = null;
                     setImpairment(status.impairment());

@@ -42,7 +42,8 @@ public final class RunOptions {
     @Option(
             names = "--door",
             paramLabel = "D",
-            description = "binary (the default), http, websocket, fix, or all at once.")
+            description =
+                    "binary (the default), http, websocket, fix, all at once, or mixed: half binary and half websocket.")
     ApiKind api = ApiKind.BINARY;
 
     @Option(
@@ -64,7 +65,10 @@ public final class RunOptions {
     @Option(names = "--pairs", paramLabel = "N", description = "Default: 400, or all that the cluster lists.")
     int pairs;
 
-    @Option(names = "--connections", paramLabel = "N", description = "Default: two for each thread.")
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Up to 100000. From 100 on they belong to 100 keys. Default: two for each thread.")
     int connections;
 
     @Option(names = "--threads", paramLabel = "N", description = "Sending threads, up to 10. Default: by the rate.")

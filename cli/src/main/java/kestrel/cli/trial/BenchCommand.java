@@ -72,6 +72,9 @@ public final class BenchCommand implements Runnable {
     @Option(names = "--stages", description = "Also report the time that requests spend in each stage.")
     boolean stages;
 
+    @Option(names = "--kill-gateway", description = "Kill the first gateway halfway through, and leave it down.")
+    boolean killGateway;
+
     @Option(
             names = "--generators",
             paramLabel = "N",
@@ -103,6 +106,7 @@ public final class BenchCommand implements Runnable {
         Settings settings = options.settings();
         settings.deepOrders = restingOrders;
         settings.stages = stages;
+        settings.killGateway = killGateway;
         settings.readAfterFills = chaosChecks;
         settings.cancelEverything = chaosChecks;
         if (generators != 0 || listen != null) {

@@ -1,8 +1,11 @@
 package kestrel.bench;
 
 import java.time.Duration;
+import java.util.List;
 import kestrel.bench.workload.Workload;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import kestrel.pipeline.spec.Role;
 
 /** Traffic for a fixed time, with no faults of its own. */
 public final class Bench {
@@ -32,6 +35,10 @@ public final class Bench {
                     }
                 }
             }
+            if (settings.killGateway) {
+                run.measure(time, () -> killGateway(target));
+                return run.finish();
+            }
             if (!settings.stages) {
                 run.measure(time);
                 return run.finish();
@@ -46,5 +53,14 @@ public final class Bench {
                 return run.finish();
             }
         }
+    }
+
+    private static void killGateway(Target target) {
+        String name = target.folder().members(Role.GATEWAY).getFirst().name();
+        if (target.processes().pid(name).isEmpty()) {
+            throw new CommandException("--kill-gateway needs " + name + " to run on this machine");
+        }
+        Progress.say("killing " + name);
+        target.processes().kill(List.of(name));
     }
 }

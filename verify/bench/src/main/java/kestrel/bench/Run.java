@@ -12,6 +12,7 @@ import kestrel.bench.api.ApiEndpoints;
 import kestrel.bench.api.ApiKind;
 import kestrel.bench.api.PlacedOrders;
 import kestrel.bench.fleet.Fleet;
+import kestrel.bench.load.CrowdKeys;
 import kestrel.bench.load.Generators;
 import kestrel.bench.load.Guest;
 import kestrel.bench.load.Load;
@@ -86,8 +87,8 @@ public final class Run implements AutoCloseable {
         ApiEndpoints endpoints = target.entrance(settings.api);
         placed = endpoints.placed;
         load = settings.fleet == null
-                ? new Load(plan, 0, plan.threads(), target.clientOptions(), endpoints, origin)
-                : new Fleet(settings.fleet, plan, target, origin);
+? new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin)
+: new Fleet(settings.fleet, plan, settings.api, target, origin);
         long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
     }
@@ -113,6 +114,9 @@ public final class Run implements AutoCloseable {
         boolean fundsFirst = settings.api.each().contains(ApiKind.FIX);
         if (fundsFirst) {
             funding.fund(load);
+        }
+        if (settings.connectionCount() >= CrowdKeys.COUNT) {
+            CrowdKeys.issue(target.folder().operator(), load);
         }
         load.awaitConnections();
         load.cancel(listedOrders());
@@ -142,7 +146,13 @@ public final class Run implements AutoCloseable {
 
     /** Sends for exactly this long after the warm-up. */
     public void measure(Duration time) {
+        measure(time, () -> {});
+    }
+
+    void measure(Duration time, Runnable halfway) {
         load.stopAt(measureFromNanos + time.toNanos());
+        pass(Duration.ofNanos(measureFromNanos + time.toNanos() / 2 - System.nanoTime()));
+        halfway.run();
         pass(Duration.ofNanos(measureFromNanos + time.toNanos() - System.nanoTime()));
     }
 

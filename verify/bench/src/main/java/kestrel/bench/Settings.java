@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The choices for one run's traffic. Zero leaves a count to be chosen from the others. */
 public final class Settings {
     private static final int MANY_CONNECTIONS = 10_000;
+    private static final int MAX_CONNECTIONS = 100_000;
     private static final int MIN_ACCOUNTS_PER_CONNECTION = 2;
     private static final int MIN_ACCOUNTS_PER_THREAD = 100;
 
@@ -53,6 +54,9 @@ public final class Settings {
     /** Whether the run ends by cancelling every order, and checking that nothing stays locked. */
     public boolean cancelEverything;
 
+    /** Whether the first gateway is killed halfway through the measured time. */
+    public boolean killGateway;
+
     /** Whether to report where requests spend their time. */
     public boolean stages;
 
@@ -82,22 +86,24 @@ public final class Settings {
         require(
                 connectionCount() >= threadCount() && connectionCount() <= accounts / MIN_ACCOUNTS_PER_CONNECTION,
                 "--connections must be from the number of threads to half the number of accounts");
+        require(connections <= MAX_CONNECTIONS, "--connections can be at most " + MAX_CONNECTIONS);
         require(
                 threadCount() <= accounts / MIN_ACCOUNTS_PER_THREAD,
                 "each sending thread needs " + MIN_ACCOUNTS_PER_THREAD + " accounts");
         require(
-                api != ApiKind.ALL
+                api.each().size() == 1
                         || connectionCount() % (threadCount() * api.each().size()) == 0,
-                "with --door all, --connections must be a multiple of four times the threads");
+                "with several APIs, --connections must be a multiple of their number times the threads");
         require(
                 fleet == null || !(checkLater || stages),
                 "--check-later and --stages are for a run that sends from this machine");
-        require(fleet == null || api == ApiKind.BINARY, "--generators use only the binary door");
+        require(fleet == null || !api.each().contains(ApiKind.FIX), "--generators cannot send through FIX");
         require(workload != Workload.QUOTES || api == ApiKind.BINARY, "--workload quotes uses only the binary door");
         require(!stages || api == ApiKind.BINARY, "--stages times only the binary door");
         require(
                 !workload.hasSideShow() || (fleet == null && !stages),
                 "--workload " + workload + " cannot go with --generators or --stages");
+        require(!(stages && killGateway), "--stages cannot go with --kill-gateway");
         require(!warmUp.isNegative(), "--warmup cannot be negative");
         require(deepOrders >= 0 && deepOrders <= 1_000_000_000, "--resting-orders must be from 0 to 1000000000");
     }
@@ -115,7 +121,9 @@ public final class Settings {
         // A message in text costs its sender some five times as much, and two threads would be the tail.
         wanted = (api == ApiKind.FIX || api == ApiKind.WEBSOCKET) && peak > 120_000 ? Math.max(wanted, 5) : wanted;
         // Nearly every message to or from a crowd costs a system call.
-        wanted = workload == Workload.MANY_CONNECTIONS && wanted == 2 ? 5 : wanted;
+        wanted = (workload == Workload.MANY_CONNECTIONS || connections >= MANY_CONNECTIONS / 10) && wanted == 2
+                ? 5
+                : wanted;
         return Math.min(Math.min(wanted, Math.max(1, cores() / 2)), connections > 0 ? connections : wanted);
     }
 

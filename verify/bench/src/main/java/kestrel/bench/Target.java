@@ -28,7 +28,6 @@ import kestrel.cluster.ProcessState;
 import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
-import kestrel.platform.Address;
 import kestrel.protocol.Listing;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.ledger.LedgerTrade;
@@ -134,8 +133,14 @@ public final class Target {
 
     /** Makes a client's options, with the gateways rotated by the number that it is given. */
     public IntFunction<ClientOptions> clientOptions() {
-        List<Address> far = standby == null ? List.of() : standby().folder().gateways();
-        return index -> folder().clientOptions(operator, index, far);
+        return index -> clientOptions(operator, index);
+    }
+
+    public ClientOptions clientOptions(Credential key, int index) {
+        return folder().clientOptions(
+                        key,
+                        index,
+                        standby == null ? List.of() : standby().folder().gateways());
     }
 
     /** From now on only clients of this release are served, so that one's tools read the ledger and audit. */

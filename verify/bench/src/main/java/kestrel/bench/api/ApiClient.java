@@ -25,6 +25,11 @@ public interface ApiClient {
 
     long reconnects();
 
+    /** The longest time from losing a gateway until another served it, or zero if this kind of client does not note it. */
+    default long longestOutageNanos() {
+        return 0;
+    }
+
     String describe();
 
     void endSession();

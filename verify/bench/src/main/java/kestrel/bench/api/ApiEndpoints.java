@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApiEndpoints {
     private static final int IDS_PER_MICROSECOND = 4;
 
-    public final PlacedOrders placed = new PlacedOrders();
+public final PlacedOrders placed;
+public final Credential key;
 
-    final Credential key;
     final Markets markets;
     private final ApiKind api;
     private final List<ProcessSpec> gateways;
@@ -39,10 +39,29 @@ public final class ApiEndpoints {
 
     public ApiEndpoints(ApiKind api, ClusterFolder folder, List<ProcessSpec> gateways, Listing listing) {
         this.api = api;
+placed = new PlacedOrders();
         this.gateways = gateways;
         key = folder.operator();
         markets = new Markets(listing);
         tls = api == ApiKind.BINARY ? null : trusting(folder.spec().tls());
+    }
+
+    private ApiEndpoints(ApiEndpoints other, Credential key) {
+        this.key = key;
+        api = other.api;
+placed = other.placed;
+        gateways = other.gateways;
+        markets = other.markets;
+        tls = other.tls;
+    }
+
+    public ApiEndpoints with(Credential otherKey) {
+        return new ApiEndpoints(this, otherKey);
+    }
+
+    /** The weight of each of {@link #apis} in the traffic. */
+    public List<Long> shares() {
+        return api.shares();
     }
 
     public List<ApiKind> apis() {

@@ -1,6 +1,5 @@
 package kestrel.bench.api;
 
-import java.util.Arrays;
 import java.util.List;
 
 /** The ways in which a run's traffic can reach the venue. */
@@ -11,7 +10,9 @@ public enum ApiKind {
     /** Last, since its share of all is less than a market maker's, and a sender's last accounts have none. */
     HTTP(20_000),
     /** The other APIs share the traffic in proportion to their own rates. */
-    ALL(300_000);
+    ALL(300_000),
+    /** Half of the connections, and of the traffic, are binary and half are WebSockets. */
+    MIXED(300_000);
 
     private final long defaultRate;
 
@@ -25,7 +26,16 @@ public enum ApiKind {
 
     /** The APIs that share the traffic. */
     public List<ApiKind> each() {
-        return this == ALL ? Arrays.stream(values()).filter(api -> api != ALL).toList() : List.of(this);
+        return switch (this) {
+            case ALL -> List.of(BINARY, WEBSOCKET, FIX, HTTP);
+            case MIXED -> List.of(BINARY, WEBSOCKET);
+            default -> List.of(this);
+        };
+    }
+
+    /** The weight of each of those. */
+    List<Long> shares() {
+        return each().stream().map(api -> this == MIXED ? 1 : api.defaultRate).toList();
     }
 
     public ApiClient connect(ApiEndpoints entrance, ClientContext seat) {
@@ -34,7 +44,7 @@ public enum ApiKind {
             case HTTP -> new HttpClient(entrance, seat);
             case WEBSOCKET -> new WebSocketClient(entrance, seat);
             case FIX -> new FixClient(entrance, seat);
-            case ALL -> throw new IllegalArgumentException("a connection has one door");
+            case ALL, MIXED -> throw new IllegalArgumentException("a connection has one API");
         };
     }
 }

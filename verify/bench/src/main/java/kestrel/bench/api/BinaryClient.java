@@ -39,6 +39,11 @@ public record BinaryClient(Client client) implements ApiClient {
     }
 
     @Override
+    public long longestOutageNanos() {
+        return client.longestOutageNanos();
+    }
+
+    @Override
     public String describe() {
         return client.describe();
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
 import kestrel.client.TextBuffer;
@@ -43,12 +44,14 @@ final class PrivateStream {
     private record Call(String message, CompletableFuture<JsonNode> reply) {}
 
     private static final long WATCH_MILLIS = 50;
-    private static final long REDIAL_MILLIS = 10;
+    private static final long IDLE_WATCH_MILLIS = 15_000;
+    private static final long LEAST_REDIAL_MILLIS = 10;
+    private static final long MOST_REDIAL_MILLIS = 500;
     /** In watches, so that a pause of this process is not blamed on the gateway. */
     private static final int BUSY_PING_WATCHES = 2;
 
-    private static final int IDLE_PING_WATCHES = 100;
     private static final int PONG_WATCHES = 8;
+    private static final int MOST_PONG_WATCHES = 128;
     private static final int HANDSHAKE_WATCHES = 100;
     private static final int HANDSHAKE_BYTES = 1 << 16;
 
@@ -67,6 +70,15 @@ final class PrivateStream {
     private String problem = "no gateway has answered yet";
     private long lastCallId;
     private long connections;
+    private int failures;
+    /** It doubles with each silence, or a crowd that waits for a busy gateway would keep moving. */
+    private int pongWatches = PONG_WATCHES;
+
+    private long lostNanos = Long.MAX_VALUE;
+    private long longestOutageNanos;
+    /** Only a stream that waits for something has a timer, since a thread may have tens of thousands. */
+    private boolean watching;
+
     private boolean stopped;
 
     PrivateStream(ApiEndpoints entrance, ClientContext seat, JsonCodec wording, Owner owner) {
@@ -79,7 +91,11 @@ final class PrivateStream {
         seat.loop().post(this::dial);
         var _ = seat.loop()
                 .netty()
-                .scheduleWithFixedDelay(this::watch, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(
+                        this::pingIfIdle,
+                        ThreadLocalRandom.current().nextLong(IDLE_WATCH_MILLIS),
+                        IDLE_WATCH_MILLIS,
+                        TimeUnit.MILLISECONDS);
     }
 
     boolean isReady() {
@@ -94,6 +110,10 @@ final class PrivateStream {
         return Math.max(0, connections - 1);
     }
 
+    long longestOutageNanos() {
+        return longestOutageNanos;
+    }
+
     String describe() {
         return isReady() ? "connected to " + address() : problem;
     }
@@ -104,6 +124,7 @@ final class PrivateStream {
             ByteBuf bytes = line.channel.alloc().directBuffer(message.size());
             var _ = line.channel.writeAndFlush(
                     new TextWebSocketFrame(bytes.writeBytes(message.array(), 0, message.size())));
+            watchSoon();
         }
     }
 
@@ -129,18 +150,43 @@ final class PrivateStream {
     private void dial() {
         if (!stopped) {
             line = new Line();
+            watchSoon();
+        }
+    }
+
+    private long backOffMillis() {
+        long most = Math.min(MOST_REDIAL_MILLIS, LEAST_REDIAL_MILLIS << Math.min(failures++, Byte.SIZE));
+        return ThreadLocalRandom.current().nextLong(most / 2, most + 1);
+    }
+
+    private void watchSoon() {
+        if (!watching) {
+            watching = true;
+            var _ = seat.loop().netty().schedule(this::watch, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     private void watch() {
-        if (line != null) {
-            line.watch();
+        watching = false;
+        if (line != null && line.watch()) {
+            watchSoon();
+        }
+    }
+
+    private void pingIfIdle() {
+        if (line != null && line.ready) {
+            if (!line.heard) {
+                line.ping();
+                watchSoon();
+            }
+            line.heard = false;
         }
     }
 
     private final class Line extends SimpleChannelInboundHandler<WebSocketFrame> {
         final Channel channel;
         boolean ready;
+        boolean heard;
         private boolean upgraded;
         private int quietWatches;
         private int unansweredWatches;
@@ -168,22 +214,32 @@ final class PrivateStream {
             var _ = channel.closeFuture().addListener(_ -> seat.loop().post(this::moveOn));
         }
 
-        void watch() {
-            int patience = owner.awaitsResults() || !calls.isEmpty() ? BUSY_PING_WATCHES : IDLE_PING_WATCHES;
+        /** Returns whether it still waits for anything. */
+        boolean watch() {
             if (unansweredWatches > 0 || !upgraded) {
-                if (++unansweredWatches > (upgraded ? PONG_WATCHES : HANDSHAKE_WATCHES)) {
+                if (++unansweredWatches > (upgraded ? pongWatches : HANDSHAKE_WATCHES)) {
                     problem = address() + " is silent";
+                    pongWatches = Math.min(2 * pongWatches, MOST_PONG_WATCHES);
                     moveOn();
                 }
-            } else if (++quietWatches > patience) {
-                unansweredWatches = 1;
-                var _ = channel.writeAndFlush(new PingWebSocketFrame());
+                return true;
             }
+            boolean waits = !ready || owner.awaitsResults() || !calls.isEmpty();
+            if (waits && ++quietWatches > BUSY_PING_WATCHES) {
+                ping();
+            }
+            return waits;
+        }
+
+        void ping() {
+            unansweredWatches = Math.max(1, unansweredWatches);
+            var _ = channel.writeAndFlush(new PingWebSocketFrame());
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
             upgraded = true;
+            heard = true;
             quietWatches = 0;
             unansweredWatches = 0;
             try {
@@ -205,10 +261,13 @@ final class PrivateStream {
             if (line == this) {
                 line = null;
                 channel.unsafe().close(channel.voidPromise());
-                gateway = (gateway + 1) % gateways.size();
+                lostNanos = ready ? System.nanoTime() : lostNanos;
+                // After a loss any other gateway is tried, so that one neighbour does not get the whole crowd.
+                int steps = ready ? ThreadLocalRandom.current().nextInt(1, Math.max(2, gateways.size())) : 1;
+                gateway = (gateway + steps) % gateways.size();
                 var _ = seat.loop()
                         .netty()
-                        .schedule(PrivateStream.this::dial, ready ? 0 : REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+                        .schedule(PrivateStream.this::dial, ready ? 0 : backOffMillis(), TimeUnit.MILLISECONDS);
             }
         }
 
@@ -251,6 +310,10 @@ final class PrivateStream {
         private void onReady() {
             ready = true;
             connections++;
+            failures = 0;
+            if (lostNanos != Long.MAX_VALUE) {
+                longestOutageNanos = Math.max(longestOutageNanos, System.nanoTime() - lostNanos);
+            }
             calls.values().forEach(PrivateStream.this::send);
             owner.onReady();
             whenReady.complete(true);

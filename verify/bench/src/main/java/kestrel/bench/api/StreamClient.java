@@ -56,6 +56,11 @@ abstract class StreamClient implements ApiClient, PrivateStream.Owner {
     }
 
     @Override
+    public long longestOutageNanos() {
+        return stream.longestOutageNanos();
+    }
+
+    @Override
     public String describe() {
         return stream.describe();
     }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
+import kestrel.bench.api.ApiKind;
 import kestrel.bench.load.Generators;
 import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
@@ -48,6 +49,7 @@ public final class Fleet implements Generators {
     public record Plan(Address address, int generators) {}
 
     private final LoadPlan plan;
+    private final ApiKind api;
     private final Origin origin;
     private final List<Member> members;
     private final int threadsEach;
@@ -58,8 +60,9 @@ public final class Fleet implements Generators {
     private CompletableFuture<?> merged = CompletableFuture.completedFuture(true);
 
     /** Returns once all generators have joined. */
-    public Fleet(Plan fleet, LoadPlan plan, Target target, Origin origin) {
+    public Fleet(Plan fleet, LoadPlan plan, ApiKind api, Target target, Origin origin) {
         this.plan = plan;
+        this.api = api;
         this.origin = origin;
         threadsEach = plan.threads() / fleet.generators();
         members = gather(fleet, target.folder().spec().secret().get().newest());
@@ -75,7 +78,7 @@ public final class Fleet implements Generators {
     public void awaitConnections() {
         askEach(Command.CONNECT, (index, out) -> {
             plan.write(out);
-            out.varint((long) index * threadsEach).varint(threadsEach);
+            out.varint((long) index * threadsEach).varint(threadsEach).code(api);
         });
         call(own -> own.whenReady().thenApply(_ -> true).orTimeout(Load.PATIENCE.toSeconds(), TimeUnit.SECONDS));
     }

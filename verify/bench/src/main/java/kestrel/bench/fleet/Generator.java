@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
 import kestrel.bench.Summary;
 import kestrel.bench.Target;
 import kestrel.bench.api.ApiEndpoints;
@@ -19,13 +18,11 @@ import kestrel.bench.load.Load;
 import kestrel.bench.load.LoadPlan;
 import kestrel.bench.load.Origin;
 import kestrel.checker.Recording;
-import kestrel.client.ClientOptions;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.platform.Address;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.Listing;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
@@ -35,9 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Generator {
     private static final Duration REDIAL = Duration.ofMillis(200);
 
-    private final Listing listing;
-    private final IntFunction<ClientOptions> options;
-    private final ApiEndpoints entrance;
+    private final Target target;
     private final Origin origin;
     private final List<Recording> recordings = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
@@ -46,16 +41,14 @@ public final class Generator {
     /** The director's clock less this machine's. */
     private volatile long offsetNanos;
 
-    private Generator(Listing listing, IntFunction<ClientOptions> options, ApiEndpoints entrance) {
-        this.entrance = entrance;
-        this.listing = listing;
-        this.options = options;
-        origin = new Origin(listing.pairs().size());
+    private Generator(Target target) {
+        this.target = target;
+        origin = new Origin(target.listing().pairs().size());
     }
 
     /** Waits for the director to listen, and serves one run. */
     public static void serve(Target target, Address director) {
-        Generator generator = new Generator(target.listing(), target.clientOptions(), target.entrance(ApiKind.BINARY));
+        Generator generator = new Generator(target);
         String secret = target.folder().spec().secret().get().newest();
         String name = UUID.randomUUID().toString();
         try (Line control = dial(director, secret, name);
@@ -117,9 +110,11 @@ public final class Generator {
     private void obey(Command command, Decoder question, Encoder answer) {
         switch (command) {
             case CONNECT -> {
-                LoadPlan plan = LoadPlan.read(question, listing);
+                LoadPlan plan = LoadPlan.read(question, target.listing());
                 firstThread = question.count();
-                load = new Load(plan, firstThread, question.count(), options, entrance, origin);
+                int threads = question.count();
+                ApiEndpoints endpoints = target.entrance(question.code(ApiKind.values()));
+                load = new Load(plan, firstThread, threads, target::clientOptions, endpoints, origin);
                 load.awaitConnections();
             }
             case CANCEL ->

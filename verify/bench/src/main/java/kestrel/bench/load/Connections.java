@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import kestrel.bench.api.ApiClient;
 import kestrel.bench.api.ApiEndpoints;
@@ -18,6 +18,7 @@ import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
 import kestrel.client.ReportListener;
+import kestrel.cluster.Credential;
 import kestrel.platform.Agent;
 import kestrel.protocol.client.Accounts;
 import kestrel.runtime.EventLoop;
@@ -27,17 +28,19 @@ final class Connections implements Agent {
     /**
      * Which connections a thread makes.
      *
-     * @param options makes a client's options, with the gateways rotated by its number
+     * @param options makes a client's options for a key, with the gateways rotated by its number
      * @param first the number of the thread's first connection
      * @param openEnded whether the last one also takes the accounts above the range, which earlier runs may have used
+     * @param isCrowd whether the run has so many connections that they use the {@link CrowdKeys}
      */
     record Plan(
-            IntFunction<ClientOptions> options,
+            BiFunction<Credential, Integer, ClientOptions> options,
             Shares shares,
             AccountRange range,
             int first,
             int count,
-            boolean openEnded) {}
+            boolean openEnded,
+            boolean isCrowd) {}
 
     private final Plan plan;
     /** Each API's accounts. */
@@ -51,31 +54,39 @@ final class Connections implements Agent {
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final Client[] readers = new Client[2];
 
-    Connections(EventLoop loop, Plan plan, ApiEndpoints entrance, ReportListener listener) {
+    Connections(EventLoop loop, Plan plan, ApiEndpoints endpoints, ReportListener listener) {
         this.plan = plan;
         group = new ClientGroup(loop);
-        List<ApiKind> apis = entrance.apis();
-        ranges = plan.shares.divide(
-                plan.range, apis.stream().map(ApiKind::defaultRate).toList(), plan.count / apis.size());
+        List<ApiKind> apis = endpoints.apis();
+        ranges = plan.shares.divide(plan.range, endpoints.shares(), plan.count / apis.size());
         perApi = plan.count / apis.size();
         // Otherwise each API's connections would start on the same gateway in every thread.
         int shift = apis.size() == 1 ? 0 : plan.first / plan.count;
+        int makersPassed = plan.shares.makersBelow(plan.range.first());
         for (int i = 0; i < plan.count; i++) {
             AccountRange part = ranges.get(i / perApi).part(i % perApi, perApi);
             long last = plan.openEnded && i == plan.count - 1 ? Long.MAX_VALUE : part.last();
             int place = (i + shift) % plan.count;
+            // Market makers lie at even distances, so in a crowd they would all get the same gateway.
+            if (plan.isCrowd && plan.shares.makersBelow(part.last() + 1) > makersPassed) {
+                place = makersPassed - plan.first / part.modulus();
+                makersPassed = plan.shares.makersBelow(part.last() + 1);
+            }
+            Credential key = plan.isCrowd
+                    ? CrowdKeys.of(endpoints.key, Math.floorMod(plan.first + place, CrowdKeys.COUNT))
+                    : endpoints.key;
             ClientOptions options =
-                    plan.options.apply(plan.first + place * part.modulus()).window(ClientOptions.MAX_WINDOW);
+                    plan.options.apply(key, plan.first + place * part.modulus()).window(ClientOptions.MAX_WINDOW);
             Accounts.Slice slice = new Accounts.Slice(part.first(), last, part.modulus(), part.residue());
             Supplier<Client> binary = () -> group.add(options.accounts(new Accounts(List.of(slice))), listener);
-            ClientContext seat = new ClientContext(
+            ClientContext context = new ClientContext(
                     loop, plan.first + place, slice, listener, binary, () -> readers[0], endOfTurn::add);
             ApiKind api = apis.get(i / perApi);
-            unconnected.add(() -> api.connect(entrance, seat));
+            unconnected.add(() -> api.connect(endpoints.with(key), context));
         }
         for (int i = 0; i < readers.length; i++) {
             int gateway = plan.first + i * plan.range.modulus() + 1;
-            readers[i] = group.add(plan.options.apply(gateway).accounts(Accounts.none()), listener);
+            readers[i] = group.add(plan.options.apply(endpoints.key, gateway).accounts(Accounts.none()), listener);
             all.add(new BinaryClient(readers[i]));
         }
     }
@@ -103,6 +114,10 @@ final class Connections implements Agent {
 
     long reconnects() {
         return all.stream().mapToLong(ApiClient::reconnects).sum();
+    }
+
+    long longestOutageNanos() {
+        return traders.stream().mapToLong(ApiClient::longestOutageNanos).max().orElse(0);
     }
 
     String describe() {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -26,10 +26,12 @@ import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.client.Report;
 import kestrel.cluster.CommandException;
+import kestrel.cluster.Credential;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.HostTuner;
 import kestrel.runtime.LoopThread;
+import kestrel.runtime.OpenFiles;
 import kestrel.witness.ClientRecorder;
 
 /** The sending threads, as seen from the thread that directs a run. Every method throws if a sender has failed. */
@@ -42,6 +44,8 @@ public final class Load implements Generators {
     /** A sender that waited for a core would count as the cluster's latency. */
     private static final HostTuner TUNER = HostTuner.start(Duration.ofSeconds(1), null, true);
 
+    private static final int SPARE_FILES = 200;
+
     private record Lane(LoopThread thread, Sender sender) {}
 
     private final LoadPlan plan;
@@ -49,18 +53,19 @@ public final class Load implements Generators {
     private final List<Lane> lanes = new ArrayList<>();
     private long nextChoreId = FIRST_CHORE_ID;
 
-    /** Starts some of the plan's threads. {@code options} makes a client's options, with the gateways rotated by the number that it is given. */
+    /** Starts some of the plan's threads. {@code options} makes a client's options for a key, with the gateways rotated by the number that it is given. */
     public Load(
             LoadPlan plan,
             int firstThread,
             int threads,
-            IntFunction<ClientOptions> options,
+            BiFunction<Credential, Integer, ClientOptions> options,
             ApiEndpoints entrance,
             Origin origin) {
         // Quotes' ids must lie above those of any earlier run.
         long firstId =
                 plan.traffic().workload() == Workload.QUOTES ? System.currentTimeMillis() * 10_000 : entrance.firstId();
         nextChoreId += firstId;
+        requireFiles((long) plan.connections() * threads / plan.threads());
         this.plan = plan;
         this.firstThread = firstThread;
         int pairs = plan.population().listing().pairs().size();
@@ -275,6 +280,11 @@ public final class Load implements Generators {
         forEach(sender -> summary.add(sender.finish()));
         summary.figure("withdrawn", sum(sender -> sender.meter.withdrawn()));
         summary.figure("reconnects", sum(sender -> sender.connections.reconnects()));
+        long outageNanos = lanes.stream()
+                .mapToLong(lane -> lane.thread.call(lane.sender.connections::longestOutageNanos))
+                .max()
+                .orElseThrow();
+        summary.figure("longest_outage_ms", Math.round(outageNanos / 1e5) / 10.0);
         summary.figure("failed_reads", sum(Sender::failedReads));
         long stallNanos = lanes.stream()
                 .mapToLong(lane -> lane.thread.call(lane.sender.meter::longestStallNanos))
@@ -292,6 +302,14 @@ public final class Load implements Generators {
     @Override
     public void close() {
         lanes.forEach(lane -> lane.thread.close());
+    }
+
+    private static void requireFiles(long connections) {
+        if (connections + SPARE_FILES > OpenFiles.limit()) {
+            throw new CommandException(
+                    "this process may open %d files, too few for %d connections; raise ulimit -n, or send from more --generators"
+                            .formatted(OpenFiles.limit(), connections));
+        }
     }
 
     private void require(boolean done, String problem) {

@@ -1,12 +1,13 @@
 package kestrel.bench.load;
 
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import kestrel.bench.workload.AccountRange;
 import kestrel.bench.workload.Population;
 import kestrel.bench.workload.Shares;
 import kestrel.bench.workload.TrafficPlan;
 import kestrel.bench.workload.Workload;
 import kestrel.client.ClientOptions;
+import kestrel.cluster.Credential;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -39,12 +40,16 @@ public record LoadPlan(
         return (int) (account % groups()) * threadsEach + all.partOf(Math.min(account, all.last()), threadsEach);
     }
 
+    public boolean isCrowd() {
+        return connections >= CrowdKeys.COUNT;
+    }
+
     AccountRange accountsOf(int thread) {
         int threadsEach = threads / groups();
         return population.accounts().part(thread % threadsEach, threadsEach).only(groups(), thread / threadsEach);
     }
 
-    Connections.Plan connectionsOf(int thread, IntFunction<ClientOptions> options) {
+    Connections.Plan connectionsOf(int thread, BiFunction<Credential, Integer, ClientOptions> options) {
         AccountRange range = accountsOf(thread);
         int first = connections * thread / threads;
         int count = connections * (thread + 1) / threads - first;
@@ -55,7 +60,8 @@ public record LoadPlan(
                 range,
                 first * groups() + range.residue(),
                 count,
-                openEnded);
+                openEnded,
+                isCrowd());
     }
 
     public void write(Encoder out) {

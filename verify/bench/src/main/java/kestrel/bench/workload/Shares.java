@@ -43,6 +43,13 @@ public record Shares(Population population, Workload workload) {
         return pieces;
     }
 
+    /** How many market makers have a lower account number. */
+    public int makersBelow(long account) {
+        return (int) IntStream.range(0, Population.MAKERS)
+                .filter(index -> population.maker(index) < account)
+                .count();
+    }
+
     double ofMakers(AccountRange range) {
         return workload.makerShare() * makers(range).length / workload.activeMakers();
     }

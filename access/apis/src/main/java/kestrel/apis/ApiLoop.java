@@ -2,10 +2,14 @@ package kestrel.apis;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ServerChannel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import kestrel.client.Client;
 import kestrel.client.ClientGroup;
 import kestrel.client.ClientOptions;
@@ -20,6 +24,10 @@ import kestrel.runtime.EventLoop;
  * threads. Each turn it reads the sockets, steps the clients, and runs what waits for the end of the turn.
  */
 public final class ApiLoop implements Agent {
+    private static final long GOODBYE_MILLIS = 2000;
+    /** So many connections are asked to end at once, and then one a millisecond, which the other gateways can take in. */
+    private static final int FIRST_GOODBYES = 32;
+
     private final ApiServers apis;
     private final EventLoop loop;
     private final ClientGroup clients;
@@ -78,6 +86,36 @@ public final class ApiLoop implements Agent {
         channels.add(channel);
         var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
         return loop.netty().register(channel);
+    }
+
+    /** Completes when this loop's sockets have closed. Safe from any thread. */
+    CompletableFuture<Void> drain() {
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        loop.post(() -> {
+            List<CompletableFuture<Boolean>> ends = new ArrayList<>();
+            for (Channel channel : List.copyOf(channels)) {
+                CompletableFuture<Boolean> end = new CompletableFuture<>();
+                var _ = channel.closeFuture().addListener(_ -> end.complete(true));
+                after(Math.max(0, ends.size() - FIRST_GOODBYES), () -> askToEnd(channel));
+                ends.add(end);
+            }
+            var _ = CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new))
+                    .thenAccept(drained::complete);
+        });
+        return drained;
+    }
+
+    private void askToEnd(Channel channel) {
+        if (channel instanceof ServerChannel) {
+            ApiServers.shut(channel);
+        } else {
+            channel.pipeline().fireUserEventTriggered(ApiServer.STOPPING);
+            after(GOODBYE_MILLIS, () -> ApiServers.shut(channel));
+        }
+    }
+
+    private void after(long millis, Runnable task) {
+        var _ = loop.netty().schedule(task, millis, TimeUnit.MILLISECONDS);
     }
 
     void closeChannels() {

@@ -192,6 +192,18 @@ public final class ApiServers implements AutoCloseable {
         var _ = first == null ? channel.close() : first.close();
     }
 
+    /** Closes the ports, and asks every connection to end. {@code done} runs on any thread, once they all have. */
+    public void drain(Runnable done) {
+        // Once the acceptor's ports are closed, no thread is started and no connection is dealt.
+        var _ = acceptor.loop
+                .drain()
+                .thenCompose(_ -> CompletableFuture.allOf(threads.stream()
+                        .skip(1)
+                        .map(running -> running.loop.drain())
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenRun(done);
+    }
+
     @Override
     public void close() {
         // By index: until the acceptor, which is first, has ended, a connection may start another thread.

@@ -17,6 +17,7 @@ import kestrel.platform.Platform;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
+import kestrel.protocol.client.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for the binary protocol, and does what concerns all its connections. */
@@ -26,6 +27,9 @@ final class BinaryApi implements Agent {
 
     /** A client whose pings are not being read must still hear that the gateway is alive. */
     private static final long PAUSED_STATUS_NANOS = 40_000_000;
+
+    /** Telling thousands in one turn would stall the gateway. */
+    private static final int STATUSES_PER_TURN = 64;
 
     final Platform platform;
     final Limits limits;
@@ -52,6 +56,11 @@ final class BinaryApi implements Agent {
     Services services;
 
     boolean standsBy;
+    /** It takes no more logons. */
+    boolean isLeaving;
+    /** It takes no more frames. */
+    boolean isDeaf;
+
     int impairment;
 
     /** Counts sweeps, as a clock that is cheap to read for every frame and stands still while the process does. */
@@ -61,6 +70,7 @@ final class BinaryApi implements Agent {
     @Nullable
     Venue venue;
 
+    private final ArrayDeque<BinaryConnection> untold = new ArrayDeque<>();
     private long sweepNanos;
     private long pausedStatusNanos;
 
@@ -84,6 +94,19 @@ final class BinaryApi implements Agent {
         return connections.size() * 1000 / PINGS_PER_SECOND;
     }
 
+    void askClientsToLeave() {
+        isLeaving = true;
+        untold.addAll(connections);
+    }
+
+    void stopReading() {
+        isDeaf = true;
+    }
+
+    void closeAll() {
+        List.copyOf(connections).forEach(BinaryConnection::closeForStop);
+    }
+
     boolean hasPassed(Duration timeout, long sinceSweep) {
         return (sweeps - sinceSweep - 1) * SWEEP_NANOS >= timeout.toNanos();
     }
@@ -103,7 +126,7 @@ final class BinaryApi implements Agent {
             next.closeForMemory();
         }
         if (services != null) {
-            impairment = services.impairment();
+            impairment = services.impairment() + (isLeaving ? GatewayMessage.Status.LEAVING_IMPAIRMENT : 0);
             if (!holding.isEmpty()) {
                 List.copyOf(holding).forEach(BinaryConnection::sendNotices);
             }
@@ -112,6 +135,12 @@ final class BinaryApi implements Agent {
             sweepNanos = nowNanos + SWEEP_NANOS;
             sweeps++;
             List.copyOf(connections).forEach(BinaryConnection::sweep);
+        }
+        for (int left = STATUSES_PER_TURN; left > 0 && !untold.isEmpty(); left--) {
+            untold.removeFirst().sendNews();
+        }
+        if (!untold.isEmpty()) {
+            return nowNanos;
         }
         if (paused.isEmpty()) {
             return sweepNanos;

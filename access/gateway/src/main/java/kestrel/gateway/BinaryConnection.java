@@ -67,7 +67,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         connection = opened;
         heardSweep = api.sweeps;
         // Those that have not logged on take no place, or they could keep everyone out. The budget bounds them.
-        if (api.shares.isFull()) {
+        if (api.isLeaving) {
+            closeForStop();
+        } else if (api.shares.isFull()) {
             close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + api.limits.connections() + " connections");
         } else {
             api.connections.add(this);
@@ -79,7 +81,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void onFrame(byte[] bytes, int offset, int length) {
-        if (turningAway) {
+        if (turningAway || api.isDeaf) {
             return;
         }
         heardSweep = api.sweeps;
@@ -283,6 +285,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
     }
 
+    void closeForStop() {
+        close(Closure.NOT_READY, "the gateway is stopping");
+    }
+
     void closeForMemory() {
         if (unsentBytes() > 0) {
             close(Closure.TOO_SLOW, "the key's connections leave more unread than the gateway has memory for");
@@ -303,7 +309,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     /** A client that hears nothing else will ping. Telling thousands at once would stall the gateway. */
-    private void sendNews() {
+    void sendNews() {
         if (toldImpairment != api.impairment) {
             sendStatus();
         }
@@ -331,6 +337,10 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
                     api.standsBy
                             ? "this site is a standby, and serves nobody until it is promoted"
                             : "the gateway has not reached funds and the shards yet");
+            return;
+        }
+        if (api.isLeaving) {
+            closeForStop();
             return;
         }
         if (!services.lease.isHeldNow()) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements Agent {
     public static final String MOVED = "the venue has moved to its other site, so this gateway stops";
 
+    /** The longest that {@link #leave} should be waited for. */
+    public static final long LEAVING_NANOS = 18_000_000_000L;
+
     /** How long a new gateway waits for missing shards before it serves the pairs that it can. */
     private static final long START_GRACE_NANOS = 2_000_000_000;
 
@@ -35,6 +38,10 @@ public final class Gateway implements Agent {
     private BooleanSupplier isStalled = () -> false;
     private long graceEndNanos;
     private boolean live;
+    private boolean stopping;
+    private long drainDelayNanos;
+    private @Nullable Drain drain;
+    private Consumer<Runnable> otherApis = Runnable::run;
     private Consumer<Venue> venueListener = _ -> {};
 
     /** Listens for clients at once. It takes the mesh's stream and desk messages, and its owner steps the mesh. */
@@ -50,6 +57,7 @@ public final class Gateway implements Agent {
                                 platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
                         mesh.spec().tls() != null));
         isDegraded = () -> condition.degradation() != null;
+        drainDelayNanos = mesh.spec().tuning().nanos(Setting.DRAIN_DELAY_MS);
         isStalled = leaders::isStalled;
         // Clients must hear of a new partition before any reply that assumes they have.
         leaders.onVenue(this::followVenue);
@@ -120,12 +128,28 @@ public final class Gateway implements Agent {
         return services != null && services.reach.isOutdone();
     }
 
+    /** {@code drainApis} is called once the gateway stops, and must run its argument on this thread when the other APIs are drained. */
+    public void onDrain(Consumer<Runnable> drainApis) {
+        otherApis = drainApis;
+    }
+
+    /** Starts to hand its clients over, unless it has already. Returns whether that is done. */
+    public boolean leave() {
+        if (!stopping && live && services != null) {
+            platform.note("the gateway is stopping, and hands its clients over");
+            services.stopping = true;
+            drain = new Drain(api, services, otherApis, drainDelayNanos, platform.nanos());
+        }
+        stopping = true;
+        return drain == null || drain.isOver();
+    }
+
     public void report(Vitals out) {
         out.add(Vital.LIVE, live || standsBy());
         // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
         boolean reachesFunds =
                 services != null && (services.forwarder.unreachablePartitions() == 0 || isStalled.getAsBoolean());
-        out.add(Vital.READY, live && !isDegraded.getAsBoolean() && reachesFunds && !isOutdone());
+        out.add(Vital.READY, live && !stopping && !isDegraded.getAsBoolean() && reachesFunds && !isOutdone());
         out.add(Vital.GATEWAY_CONNECTIONS, connections());
         if (services != null) {
             out.add(Vital.GATEWAY_UNREACHABLE_PARTITIONS, services.forwarder.unreachablePartitions());
@@ -153,11 +177,14 @@ public final class Gateway implements Agent {
             due = services.step(nowNanos);
         }
         due = Math.min(due, backend.step(nowNanos));
-        if (services != null && !live && (services.impairment() == 0 || nowNanos >= graceEndNanos)) {
+        if (services != null && !live && !stopping && (services.impairment() == 0 || nowNanos >= graceEndNanos)) {
             live = true;
             api.open(services);
             venueListener.accept(services.venue());
             platform.note("the gateway is open to clients");
+        }
+        if (drain != null) {
+            due = Math.min(due, drain.step(nowNanos));
         }
         return Math.min(due, api.step(nowNanos));
     }

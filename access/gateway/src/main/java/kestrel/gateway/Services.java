@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import kestrel.platform.Agent;
 import kestrel.platform.MemoryBudget;
@@ -27,6 +28,8 @@ final class Services implements Agent {
     /** Whether funds finds this gateway much slower than the others. */
     boolean degraded;
 
+    boolean stopping;
+
     private final Backend backend;
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
@@ -40,15 +43,21 @@ final class Services implements Agent {
                 backend,
                 venue.listing().shards(),
                 stopwatch,
-                new Probe(backend, forwarder, () -> reachedPartition(0)),
+                newProbe(() -> reachedPartition(0)),
                 memory.catchUpBytes(),
                 new FanOutClock(starvedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);
-        backend.answerOtherGateways(() ->
-                lease.isHeld() && !degraded && forwarder.unreachablePartitions() == 0 ? reachedLogs() : new BitSet());
+        backend.answerOtherGateways(
+                () -> lease.isHeld() && !degraded && !stopping && forwarder.unreachablePartitions() == 0
+                        ? reachedLogs()
+                        : new BitSet());
         backend.start(forwarder);
         configure(venue);
+    }
+
+    Probe newProbe(IntSupplier partitionToAsk) {
+        return new Probe(backend, forwarder, partitionToAsk);
     }
 
     Venue venue() {

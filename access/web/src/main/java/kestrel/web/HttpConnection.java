@@ -33,6 +33,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.List;
+import kestrel.apis.ApiServer;
 import kestrel.apis.ApiServers;
 import kestrel.apis.Directory;
 import kestrel.apis.Login;
@@ -69,6 +70,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     private boolean overShare;
     private boolean deaf;
     private boolean closing;
+    /** The gateway drains, so the last answer that is due ends the connection. */
+    private boolean stopping;
+
     /** The client has sent all that it will, and may still read. */
     private boolean inputEnded;
 
@@ -113,6 +117,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
         if (!waiting.isEmpty() || reading != null || deaf || inputEnded) {
             throw HttpError.malformed(WebSocket.WAIT_FOR_UPGRADE);
         }
+        if (stopping) {
+            throw HttpError.stopping();
+        }
         overShare = !footprint.tryAdmit(keyId, moreBytes);
         if (overShare) {
             throw HttpError.noShare();
@@ -155,7 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
     }
 
     void send(HttpRequest request, FullHttpResponse response) {
-        closing = overShare || !HttpUtil.isKeepAlive(request);
+        closing = overShare || (stopping && waiting.isEmpty() && reading == null) || !HttpUtil.isKeepAlive(request);
         if (closing) {
             response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         } else if (!request.protocolVersion().isKeepAliveDefault()) {
@@ -216,7 +223,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (ApiServer.STOPPING.equals(event)) {
+            stopping = true;
+        } else if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
             attemptNext();
         }
@@ -235,7 +244,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
             if (nowNanos - changedNanos > Limits.ANSWER_NANOS) {
                 serving.fail(HttpError.unknown());
             }
-        } else if (footprint.hasIdled(nowNanos, changedNanos, closing, Limits.IDLE_NANOS) || isRevoked()) {
+        } else if (footprint.hasIdled(nowNanos, changedNanos, closing, Limits.IDLE_NANOS)
+                || isRevoked()
+                || isIdleAtStop(nowNanos)) {
             ApiServers.shut(channel);
         } else if (!deaf
                 && waiting.isEmpty()
@@ -269,6 +280,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Threa
             lastExchange().fail(HttpError.noMemory());
         }
         ApiServers.shut(channel);
+    }
+
+    private boolean isIdleAtStop(long nowNanos) {
+        return stopping
+                && !closing
+                && waiting.isEmpty()
+                && readingSinceNanos == NOT_STARTED
+                && footprint.unsentBytes() == 0
+                && nowNanos - changedNanos > Limits.STOPPING_NANOS;
     }
 
     private boolean isRevoked() {

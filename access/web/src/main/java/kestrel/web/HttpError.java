@@ -42,6 +42,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "not_ready", "the gateway may not have had the latest keys; send the same again");
     }
 
+    static HttpError stopping() {
+        return new HttpError(503, "not_ready", "the gateway is stopping; use another");
+    }
+
     public static HttpError outOfTouch() {
         return new HttpError(503, "not_ready", "the gateway is out of touch with funds; try again, or try another");
     }

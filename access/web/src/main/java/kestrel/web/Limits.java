@@ -39,6 +39,8 @@ final class Limits {
 
     /** For what came before a peer's close frame to be answered. */
     static final long CLOSE_NANOS = 5_000_000_000L;
+    /** When the gateway stops: how long an idle connection may still bring a request, and a WebSocket wait for its results. */
+    static final long STOPPING_NANOS = 200_000_000;
 
     /** A WebSocket that sends more malformed operations than this within a second is closed. */
     static final int MISTAKES = 100;

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import kestrel.apis.ApiServer;
 import kestrel.apis.ApiServers;
 import kestrel.apis.Login;
 import kestrel.apis.Stall;
@@ -79,6 +80,7 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     /** An application's close code is this plus the HTTP status of its cause. */
     private static final int CLOSE_CODES = 4000;
 
+    private static final long NEVER = Long.MAX_VALUE;
     private static final int PINGS_PER_SILENCE = 3;
     static final String WAIT_FOR_UPGRADE = "wait for the upgrade before sending more";
 
@@ -134,6 +136,9 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     private boolean flushDue;
     /** The peer has sent its close frame, and waits for ours. */
     private boolean closing;
+
+    /** When the gateway began to drain. Nothing that the peer has sent since is served. */
+    private long stoppingNanos = NEVER;
 
     private boolean closed;
 
@@ -246,6 +251,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     void confirmCloseIfServed() {
         if (closing && stream != null && stream.hasServedAll() && end() && channel.isOpen()) {
             sayGoodbye(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+        } else if (stoppingNanos != NEVER
+                && !closing
+                && stream != null
+                && (stream.hasServedAll() || shift.nanos() - stoppingNanos > Limits.STOPPING_NANOS)) {
+            close(HttpError.stopping());
         }
     }
 
@@ -364,6 +374,14 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (ApiServer.STOPPING.equals(event)) {
+            stoppingNanos = shift.nanos();
+            attempt(this::confirmCloseIfServed);
+        }
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (isWritable() && stream != null) {
             Stream waiting = stream;
@@ -464,7 +482,11 @@ final class WebSocket extends ChannelInboundHandlerAdapter implements ThreadCont
                 confirmCloseIfServed();
             }
             case TextWebSocketFrame text when !shift.isUtf8(text.content()) -> close(brokenFrame());
-            default -> served.onMessage(frame.content());
+            default -> {
+                if (stoppingNanos == NEVER) {
+                    served.onMessage(frame.content());
+                }
+            }
         }
     }
 

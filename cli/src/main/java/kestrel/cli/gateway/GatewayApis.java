@@ -41,6 +41,7 @@ public final class GatewayApis {
                 () -> new WebApi(apis, new GatewayLedger(apis::spec), WebConsole.routes(apis)));
         apis.listen("fix", endpoints.fix(), ApiServers.THREADS, () -> new FixApi());
         node.onVenue(apis::onVenue);
+        node.onDrain(done -> apis.drain(() -> gateway.post(done)));
         return apis;
     }
 }

@@ -56,7 +56,11 @@ public final class Monitor {
         if (vitals.sum(Vital.READY) > 0) {
             return Page.text(200, "ready");
         }
-        return Page.text(503, vitals.sum(Vital.LIVE) > 0 ? "no funds leader is reached" : "starting or catching up");
+        return Page.text(
+                503,
+                vitals.sum(Vital.LIVE) > 0
+                        ? "degraded, stopping, or no funds leader is reached"
+                        : "starting or catching up");
     }
 
     private static Page stuck() {

@@ -88,7 +88,7 @@ public final class Node implements Agent {
             role = gateway;
             reporter = gateway::report;
             sources = List::of;
-            mayLeave = () -> true;
+            mayLeave = gateway::leave;
             sync = () -> {};
             owesArchive = () -> false;
             status = () -> new ProcessStatus(
@@ -169,6 +169,11 @@ public final class Node implements Agent {
         }
     }
 
+    /** See {@link Gateway#onDrain}. Only a gateway has one. */
+    public void onDrain(Consumer<Runnable> drainApis) {
+        ((Gateway) role).onDrain(drainApis);
+    }
+
     /** See {@link Gateway#confirmVenue}. Other roles never answer. */
     public void confirmVenue(Consumer<Boolean> answer) {
         if (role instanceof Gateway gateway) {
@@ -199,12 +204,12 @@ public final class Node implements Agent {
     }
 
     /**
-     * Stops working, and says when every log is synced. A funds leader first hands over. Without the sync, a funds log that
+     * Stops working, and says when every log is synced. A funds leader first hands over, and a gateway drains. Without the sync, a funds log that
      * later lost its end would leave no trace of the trades that clients were told of.
      */
     public void leave(Runnable done) {
         onLeft = done;
-        leaveByNanos = mesh.platform().nanos() + HAND_OVER_NANOS;
+        leaveByNanos = mesh.platform().nanos() + (role instanceof Gateway ? Gateway.LEAVING_NANOS : HAND_OVER_NANOS);
     }
 
     /** Whether the archive may lack the end of its funds log. Only {@link #leave} settles that. */

@@ -87,8 +87,8 @@ public final class Run implements AutoCloseable {
         ApiEndpoints endpoints = target.entrance(settings.api);
         placed = endpoints.placed;
         load = settings.fleet == null
-? new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin)
-: new Fleet(settings.fleet, plan, settings.api, target, origin);
+                ? new Load(plan, 0, plan.threads(), target::clientOptions, endpoints, origin)
+                : new Fleet(settings.fleet, plan, settings.api, target, origin);
         long spoolBytes = settings.checkLater ? Runtime.getRuntime().maxMemory() : 0;
         checker = new ParallelChecker(Terms.pairs(listing), settings.checkerThreadCount(), spoolBytes);
     }

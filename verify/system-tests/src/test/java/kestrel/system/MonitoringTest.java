@@ -71,7 +71,8 @@ class MonitoringTest {
 
             TestCluster.await(() -> get(cluster, "gateway-0", "/ready").equals("ready\n"));
             cluster.handle.processes().kill(List.of("funds-0", "funds-1"));
-            TestCluster.await(() -> get(cluster, "gateway-0", "/ready").equals("no funds leader is reached\n"));
+            TestCluster.await(() ->
+                    get(cluster, "gateway-0", "/ready").equals("degraded, stopping, or no funds leader is reached\n"));
             TestCluster.await(() -> get(cluster, "gateway-0", "/health").equals("ok\n"));
         }
     }

@@ -75,6 +75,9 @@ public sealed interface GatewayMessage {
         /** What each funds leader that is out of reach adds to the impairment. All else together adds less. */
         public static final int PARTITION_IMPAIRMENT = 2048;
 
+        /** What a gateway adds once it is stopping, so that any other that reaches funds is better. */
+        public static final int LEAVING_IMPAIRMENT = 1000;
+
         static final int TYPE = 4;
 
         @Override

@@ -66,6 +66,12 @@ public enum Setting {
     SNAPSHOT_INTERVAL_MS(120_000, 1),
     /** How long shard logs are kept for clients that resume, while the disk has room. */
     RESUME_GRACE_MS(30_000, 0),
+    /**
+     * How long a gateway that is asked to stop serves as usual after {@code /ready} has failed, at most 10 s. It is 0 since clients
+     * that know several gateways need none. Behind a load balancer, set it to the time which that takes to notice
+     * (journal/crowds.md).
+     */
+    DRAIN_DELAY_MS(0, 0),
     /** How long the archive keeps the funds log, which has every request. With 0 it keeps only what follows the last backups. */
     ARCHIVE_FUNDS_DAYS(30, 0),
     /**

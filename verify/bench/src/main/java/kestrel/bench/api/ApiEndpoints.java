@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ApiEndpoints {
     private static final int IDS_PER_MICROSECOND = 4;
 
-public final PlacedOrders placed;
-public final Credential key;
+    public final PlacedOrders placed;
+    public final Credential key;
 
     final Markets markets;
     private final ApiKind api;
@@ -39,7 +39,7 @@ public final Credential key;
 
     public ApiEndpoints(ApiKind api, ClusterFolder folder, List<ProcessSpec> gateways, Listing listing) {
         this.api = api;
-placed = new PlacedOrders();
+        placed = new PlacedOrders();
         this.gateways = gateways;
         key = folder.operator();
         markets = new Markets(listing);
@@ -49,7 +49,7 @@ placed = new PlacedOrders();
     private ApiEndpoints(ApiEndpoints other, Credential key) {
         this.key = key;
         api = other.api;
-placed = other.placed;
+        placed = other.placed;
         gateways = other.gateways;
         markets = other.markets;
         tls = other.tls;

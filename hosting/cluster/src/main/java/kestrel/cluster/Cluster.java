@@ -208,6 +208,11 @@ public final class Cluster implements AutoCloseable {
         return loop.await(loop.call(() -> probe.auctions(folder.members(), names, STATUS_PATIENCE.toNanos())));
     }
 
+    /** Of those processes that answer promptly. */
+    public List<Vitals> vitals(Collection<String> names) {
+        return loop.await(loop.call(() -> probe.vitals(folder.members(), names, STATUS_PATIENCE.toNanos())));
+    }
+
     /** Empty if no funds member answers. */
     public Optional<SitesView> sites() {
         List<SiteStatus> said = callMembers(MessageType.ASK_SITES, new Encoder(0), SiteStatus::read, STATUS_PATIENCE);

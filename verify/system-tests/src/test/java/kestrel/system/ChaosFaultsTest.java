@@ -16,6 +16,7 @@ class ChaosFaultsTest {
         "kill-funds-leader --door http, faults",
         "torn-tail-funds-leader, faults",
         "lose-zone --partitions 2, leaders_lost",
+        "silent-failures-gateway, gateway_gap_ms reconnects",
         "lose-partition, others_longest_wait_ms",
         "old-disk-matching, faults",
         "lose-shard, rebuilt_shards",

@@ -147,6 +147,7 @@ public final class Summary {
         fields.put("slow_spells", longestSpells());
         fields.put("p50_us_by_second", timeline.microsBySecond(0.5));
         fields.put("p99_us_by_second", timeline.microsBySecond(0.99));
+        fields.put("max_us_by_second", timeline.microsBySecond(1));
         return JsonMapper.shared().writeValueAsString(fields);
     }
 

@@ -108,7 +108,8 @@ final class Stage {
             Map<String, ProcessStatus> statuses = target.statuses(members);
             leaders.clear();
             members.stream()
-                    .filter(name -> statuses.containsKey(name) && statuses.get(name).leader())
+                    .filter(name ->
+                            statuses.containsKey(name) && statuses.get(name).leader())
                     .forEach(leaders::add);
             return leaders.size() == target.folder().spec().groups().size();
         });

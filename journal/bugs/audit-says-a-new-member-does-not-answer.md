@@ -1,6 +1,6 @@
 # The audit after a split once said that a new member does not answer
 
-Found by a model that ran the full tests five times, in `RunbookTest.aNewPartitionKeepsOrdersAndBatchesFromBeforeIt`.
+Found by a model that ran the full tests five times, in `GrowthRunbookTest.aNewPartitionKeepsOrdersAndBatchesFromBeforeIt`.
 
 **How it showed.** Once, on an idle host, as `funds-3 does not answer`. The test had deleted its processes' notes, and 108 more runs passed.
 

@@ -11,6 +11,6 @@ And `audit` passed while a host that never got `archive.toml` still archived to 
 
 **Not taken.** Asking for the count of visits. A quiet process does not visit, so a copy can have the latest.
 
-**Tests.** `ScheduledBackupTest.aCopyOfTheArchiveStandsForItNeitherInAnAuditNorInABackup` and `BucketArchiveTest.anAuditNamesTheProcessesThatHaveMissedAMove`.
+**Tests.** `ScheduledBackupTest.aCopyOfTheArchiveStandsForItNeitherInAnAuditNorInABackup` and `BucketMoveTest.anAuditNamesTheProcessesThatHaveMissedAMove`.
 
 **Cost.** An audit renames one empty file in the archive for each process.

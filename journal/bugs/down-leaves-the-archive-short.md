@@ -1,6 +1,6 @@
 # `down` left the archive short after it had failed
 
-Found by CI, in `RunbookTest.aFailedArchiveHoldsTheFundsLogUntilABackupCoversItsGap`. A model that read the code had listed it as a lead.
+Found by CI, in `RecoveryRunbookTest.aFailedArchiveHoldsTheFundsLogUntilABackupCoversItsGap`. A model that read the code had listed it as a lead.
 
 **How it showed.** The archive came back, the venue traded and was stopped, and a restore found nothing after the backup.
 
@@ -8,6 +8,6 @@ Found by CI, in `RunbookTest.aFailedArchiveHoldsTheFundsLogUntilABackupCoversIts
 
 **Fix.** It tries again, and goes on while it makes progress, for up to 15 s.
 
-**Test.** `RunbookTest.downArchivesAllThatAnArchiveMissedWhileItFailed`.
+**Test.** `RestoreRunbookTest.downArchivesAllThatAnArchiveMissedWhileItFailed`.
 
 **Cost.** A member whose archive is far behind, or times out, takes longer to stop.

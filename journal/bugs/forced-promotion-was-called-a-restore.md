@@ -7,6 +7,6 @@
 **Cause.** The message was written when only a restore began a history. The command's remark did not look at what had happened.
 
 **Fix.** `operations` says "by force, as history N" or "in a planned switch", by the venue that resulted and not by the flag, since `--force` makes a planned switch if the live site answers.
-`history_ended` names both causes. To name one, the listing would need a new field, which clients of 0.6.0 cannot pass over, and a client does the same after either.
+`history_ended` and the HTTP listing name the cause, which the venue's standing now records. It comes last in a client's welcome, where a client of 0.6.0 leaves it unread. A promotion before `upgrade finalize` records none, and the message then names both.
 
-**Test.** `StandbyTest.aForcedPromotionKeepsTransfersAndListsTheOrdersThatItLost`.
+**Test.** `StandingTest`, and `StandbyPromotionTest.aForcedPromotionKeepsTransfersAndListsTheOrdersThatItLost`.

@@ -11,4 +11,4 @@ otherwise storage that is not mounted would take the entries.
 
 **Cost.** After the first backup, an archive that stays away ends with orders refused as `disk_full`, and much sooner than the ledger alone would bring that about: the funds log is many times its size.
 
-**Test.** `RunbookTest.aFailedArchiveHoldsTheFundsLogUntilABackupCoversItsGap`. It takes the place of a test that required the old behaviour, and keeps its checks of what a restore says.
+**Test.** `RecoveryRunbookTest.aFailedArchiveHoldsTheFundsLogUntilABackupCoversItsGap`. It takes the place of a test that required the old behaviour, and keeps its checks of what a restore says.

@@ -12,6 +12,6 @@ And as soon as a bucket was named, it left out every archive, although a host's 
 
 A model tester broke the first version by turning that setting on one member at a time: the others had no archive, and so could not say that they lacked its start. They now answer from their logs.
 
-**Tests.** `ArchivingTest`, `WholeCopiesTest.aBackupDoesNotMakeAnUnmountedArchivePassForTheStorage` and `BucketArchiveTest.aTwinMayNotGoWhileItsFolderHasWhatTheBucketLacks`.
+**Tests.** `ArchivingTest`, `WholeCopiesTest.aBackupDoesNotMakeAnUnmountedArchivePassForTheStorage` and `BucketMoveTest.aTwinMayNotGoWhileItsFolderHasWhatTheBucketLacks`.
 
 **Cost.** `ready-to-stop` waits until the other members have read their archives since their own starts. `restart` does not.

@@ -10,4 +10,4 @@
 
 **Cost.** One more field in a process's status.
 
-**Test.** `StandbyTest.aStandbyMayLackWhatTheLiveSitesLedgerHasLostAndNoMore`.
+**Test.** `StandbySwitchTest.aStandbyMayLackWhatTheLiveSitesLedgerHasLostAndNoMore`.

@@ -12,4 +12,4 @@ Holding transfers back from settlement would have stopped all trades behind them
 
 **Cost.** While an attached standby is away, such reads fail until it is back or detached. `trades` and `audit` do not wait. A balance still changes at once.
 
-**Test.** `StandbyTest.theLedgerShowsAWithdrawalOnlyOnceNoPromotionCanLoseIt`.
+**Test.** `StandbyAwayTest.theLedgerShowsAWithdrawalOnlyOnceNoPromotionCanLoseIt`.

@@ -1,6 +1,6 @@
 # Members that began a file of the archive at once hid each other's entries
 
-Found by CI, in `RunbookTest.aNewPartitionKeepsOrdersAndBatchesFromBeforeIt`. Several earlier runs of the same commit had passed.
+Found by CI, in `GrowthRunbookTest.aNewPartitionKeepsOrdersAndBatchesFromBeforeIt`. Several earlier runs of the same commit had passed.
 
 **How it showed.** On a sound venue, `audit` failed with `the archive of funds-1 on funds-5: it cannot be written to`.
 

@@ -9,4 +9,4 @@
 **Fix.** A restore leaves the padding out, and the move accepts it from earlier ones. `BucketMove` switches only after the upload. A rerun knows its own bucket by the owner's mark.
 The move also takes along the backups, and the marks of what has been inherited, which it left behind.
 
-**Test.** `BucketArchiveTest.aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder`.
+**Test.** `BucketRestoreTest.aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder`.

@@ -8,6 +8,6 @@ Found by a model tester that had not written the code.
 
 **Fix.** The upload compares entries. It uses `Archive.store`, as the processes do, which adds only what is missing and reads it back. A damaged file fails the command.
 
-**Test.** `BucketArchiveTest.aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole`.
+**Test.** `BucketMoveTest.aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole`.
 
 **Cost.** Each run reads the folder's range from the bucket.

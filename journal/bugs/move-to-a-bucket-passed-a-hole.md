@@ -8,4 +8,4 @@
 
 **Fix.** It looks at the end of every file. It does so after the switch, so that a venue with a gap for good can move.
 
-**Test.** `BucketArchiveTest.aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder`.
+**Test.** `BucketRestoreTest.aRestoredVenueMovesWithItsBackupsOrStaysInItsFolder`.

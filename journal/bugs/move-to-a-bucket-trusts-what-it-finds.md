@@ -9,7 +9,7 @@ was copied over an old one kept its `credentials/archive.toml`, so that host's p
 
 **Fix.** After the upload, the bucket must reach where this host's twins have trimmed the ledger. In a restored venue the file names the history, and any other is refused.
 
-**Tests.** `BucketArchiveTest.theLedgerAndTheFundsLogMoveFromAFolderAndAreReadFromTheBucket` and `aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole`.
+**Tests.** `BucketMoveTest.theLedgerAndTheFundsLogMoveFromAFolderAndAreReadFromTheBucket` and `aFileThatGrewAfterItsFirstUploadIsInTheBucketWhole`.
 
 **Limit.** A host with no settlement twin cannot tell that its own folder of the funds log is away. The backup that the manual asks for afterwards covers that.
 

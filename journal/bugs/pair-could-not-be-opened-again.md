@@ -8,4 +8,4 @@
 
 **Fix.** With a standby attached, a rerun sends its action and waits 2 s. If no answer comes and the action does not hold, it says so and forgets it. The run after that is a new command, as it is when the standby answers.
 
-**Test.** `StandbyTest.aPairCanBeOpenedAgainAfterAVenueHaltWhileTheStandbyIsAway`.
+**Test.** `StandbyAwayTest.aPairCanBeOpenedAgainAfterAVenueHaltWhileTheStandbyIsAway`.

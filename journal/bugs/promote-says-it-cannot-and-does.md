@@ -8,4 +8,4 @@
 
 **Fix.** Once a member has taken the request, the command waits 15 s past a refusal, and then says that the promotion may still happen (`Refusals`). The members count a missing gateway as a shortfall, and `--force` checks for one too.
 
-**Test.** `RefusalsTest`, and `StandbyTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.
+**Test.** `RefusalsTest`, and `StandbyAwayTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.

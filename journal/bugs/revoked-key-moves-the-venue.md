@@ -8,4 +8,4 @@
 
 **Fix.** `init`, `detach` and `promote` check the key first, unless the site has stopped. A record that fails afterwards is reported, and does not fail the command.
 
-**Test.** `StandbyTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.
+**Test.** `StandbyAwayTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its members also watch `credentials/followed-secret.toml`, a copy of the live site's file. `retire` goes on once each has proved the new secret on its link. The link does not carry the new one, since a thief of the old could pose as the standby.
 
-**Test.** `StandbyTest.theLiveSitesSecretIsRetiredOnceTheStandbyHasTheNewOne`.
+**Test.** `StandbyUpkeepTest.theLiveSitesSecretIsRetiredOnceTheStandbyHasTheNewOne`.

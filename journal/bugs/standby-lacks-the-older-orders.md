@@ -9,4 +9,4 @@
 **Fix.** It copies all of it. So it takes longer as the venue ages, as it already did for the ledger.
 And a list of closed orders, which had ended early in silence, now gives the time before which the archive lacks some; `OrderRecordTest` covers that.
 
-**Test.** `StandbyTest.aNewStandbyHasTheWholeRecordInItsOwnArchive`, which fails without the fix.
+**Test.** `StandbyUpkeepTest.aNewStandbyHasTheWholeRecordInItsOwnArchive`, which fails without the fix.

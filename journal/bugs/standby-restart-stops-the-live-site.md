@@ -8,4 +8,4 @@
 
 **Fix.** `restart` and `ready-to-stop` refuse. Letting it grant on both other members' word was not chosen, since a word that was delayed could hide a promotion.
 
-**Test.** `StandbyTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.
+**Test.** `StandbyAwayTest.commandsThatWouldDoHarmAreRefusedBeforeTheyChangeAnything`.

@@ -8,4 +8,4 @@
 
 **Fix.** `up` at a standby gives the members the new address, as `process replace` does when there is no leader (`StandbyMoves`). They keep it, pass it on, shut out the old machine, and log it after a promotion. A standby is not ready while a process reports to a member that has failed to dial it for 5 s.
 
-**Test.** `StandbyTest.processesOfAStandbyThatHaveMovedCoverForTheOthers`.
+**Test.** `StandbySwitchTest.processesOfAStandbyThatHaveMovedCoverForTheOthers`.

@@ -8,4 +8,4 @@
 
 **Fix.** It says that the action got no answer, and where to see whether it took effect, as any call that times out does. Sending nothing was rejected, since the rerun of a halt that never reached funds must halt.
 
-**Test.** `StandbyTest.aPairCanBeOpenedAgainAfterAVenueHaltWhileTheStandbyIsAway`.
+**Test.** `StandbyAwayTest.aPairCanBeOpenedAgainAfterAVenueHaltWhileTheStandbyIsAway`.

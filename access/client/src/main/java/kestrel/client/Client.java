@@ -737,8 +737,8 @@ public final class Client implements Agent {
             if (cursor.history() == History.UNKNOWN) {
                 cursor.inHistory(listing.history());
             } else if (cursor.history() != listing.history()) {
-                onFailure(new ClientException(
-                        Words.of(Closure.HISTORY_ENDED), History.ended(cursor.history(), listing.history())));
+                onFailure(
+                        new ClientException(Words.of(Closure.HISTORY_ENDED), History.ended(cursor.history(), listing)));
             }
             addAttachments(listing);
             if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {

@@ -1,6 +1,7 @@
 package kestrel.fix;
 
 import kestrel.protocol.History;
+import kestrel.protocol.Listing;
 import kestrel.protocol.funds.SessionStoreCall;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +15,22 @@ final class LogonRules {
     private LogonRules() {}
 
     /** The text of the Logout that refuses it, or null. */
-    static @Nullable String refusal(Logon logon, MessageStore store, long history) {
-        String unfit = misfit(logon, store, history);
-        return unfit == null && !startsAgain(logon, store, history) && logon.seq() <= store.decidedSeq()
+    static @Nullable String refusal(Logon logon, MessageStore store, Listing listing) {
+        String unfit = misfit(logon, store, listing);
+        return unfit == null && !startsAgain(logon, store, listing.history()) && logon.seq() <= store.decidedSeq()
                 ? Inbound.tooLow(store.decidedSeq() + 1, logon.seq())
                 : unfit;
     }
 
     /** As {@link #refusal}, whatever the Logon's own number. */
-    static @Nullable String misfit(Logon logon, MessageStore store, long history) {
+    static @Nullable String misfit(Logon logon, MessageStore store, Listing listing) {
+        long history = listing.history();
         // An engine that goes on with its numbers would resend what the venue has lost, and take it for delivered.
         if (logon.seq() > 1 && !store.isNew() && store.history() != history) {
-            return "history_ended: " + History.ended(store.history(), history) + "; " + RESET;
+            return "history_ended: " + History.ended(store.history(), listing) + "; " + RESET;
         }
         if (logon.seq() > 1 && store.isNew() && history != History.FIRST) {
-            return "history_ended: " + History.BEGUN_BY + " has begun history " + history
+            return "history_ended: " + History.begun(listing)
                     + ", which does not have this session; resend nothing, reconcile, and " + RESET;
         }
         if (logon.seq() > 1 && store.isNew() && store.sessionStore.mayBeForgotten()) {
@@ -58,7 +60,8 @@ final class LogonRules {
     }
 
     /** An engine that resets at every Logon is never refused, so it hears of a restore in this way. */
-    static @Nullable PlainMessage newsOfHistory(MessageStore store, long history) {
+    static @Nullable PlainMessage newsOfHistory(MessageStore store, Listing listing) {
+        long history = listing.history();
         if (store.isNew()) {
             return history == History.FIRST
                     ? null
@@ -66,6 +69,6 @@ final class LogonRules {
         }
         return store.history() == history
                 ? null
-                : StatusMessages.news("history_ended", History.ended(store.history(), history));
+                : StatusMessages.news("history_ended", History.ended(store.history(), listing));
     }
 }

@@ -433,7 +433,7 @@ final class Session implements SessionContext, Inbound.Listener {
     }
 
     private void judge(MessageStore copy) {
-        String refusal = LogonRules.refusal(logon, copy, history());
+        String refusal = LogonRules.refusal(logon, copy, keeper.markets().listing());
         if (refusal != null) {
             turnAway(refusal);
             return;
@@ -465,12 +465,12 @@ final class Session implements SessionContext, Inbound.Listener {
 
     /** The Logon's number was right when it was judged, and stands although the other connection may have used it since. */
     private void begin(MessageStore store) {
-        String misfit = LogonRules.misfit(logon, store, history());
+        String misfit = LogonRules.misfit(logon, store, keeper.markets().listing());
         if (misfit != null) {
             turnAway(misfit);
             return;
         }
-        PlainMessage news = LogonRules.newsOfHistory(store, history());
+        PlainMessage news = LogonRules.newsOfHistory(store, keeper.markets().listing());
         boolean again = LogonRules.startsAgain(logon, store, history());
         long replySeq = again ? 1 : store.nextSeq();
         Outbound outbound = new Outbound(this, connection, logon, store, replySeq);

@@ -376,7 +376,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private void turnAway(long history, boolean fresh, Listing listing) {
         if (fresh && history != listing.history()) {
-            close(Closure.HISTORY_ENDED, History.ended(history, listing.history()));
+            close(Closure.HISTORY_ENDED, History.ended(history, listing));
         } else {
             close(Closure.NOT_READY, "the gateway may not have heard of the latest history");
         }

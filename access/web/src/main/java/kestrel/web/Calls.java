@@ -16,12 +16,14 @@ import kestrel.client.Step;
 import kestrel.protocol.Asset;
 import kestrel.protocol.Breaker;
 import kestrel.protocol.ClosedOrder;
+import kestrel.protocol.History;
 import kestrel.protocol.Key;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
 import kestrel.protocol.Request;
 import kestrel.protocol.UnlistedPair;
+import kestrel.protocol.Words;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.Balance;
@@ -236,7 +238,7 @@ final class Calls {
         }
         String[] parts = page.split("-", -1);
         if (parts.length > 2) {
-            Epochs.requireHistory(Long.parseLong(parts[2]), markets.listing().history());
+            Epochs.requireHistory(Long.parseLong(parts[2]), markets.listing());
         }
         return new FillsMark(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
     }
@@ -277,6 +279,10 @@ final class Calls {
     private static void writeListing(Markets markets, Map<Integer, Long> pauses, Json out) {
         out.number("history", markets.listing().history())
                 .flag("halted", markets.listing().isHalted());
+        History.Cause begunBy = markets.listing().standing().begunBy();
+        if (begunBy != History.Cause.UNKNOWN) {
+            out.text("history_begun_by", Words.of(begunBy));
+        }
         out.name("assets").array();
         for (Asset asset : markets.listing().assets()) {
             out.object()

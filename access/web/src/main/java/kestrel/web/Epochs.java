@@ -1,6 +1,7 @@
 package kestrel.web;
 
 import kestrel.protocol.History;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Words;
 import kestrel.protocol.client.Closure;
@@ -28,11 +29,11 @@ final class Epochs {
     }
 
     /** A later history has not ended, so its clients must not be told to start afresh here. */
-    static void requireHistory(long named, long own) {
-        if (named != own) {
-            throw named > own
-                    ? HttpError.of(Reason.SUPERSEDED, History.ended(named, own))
-                    : new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(named, own));
+    static void requireHistory(long named, Listing listing) {
+        if (named != listing.history()) {
+            throw named > listing.history()
+                    ? HttpError.of(Reason.SUPERSEDED, History.ended(named, listing))
+                    : new HttpError(410, Words.of(Closure.HISTORY_ENDED), History.ended(named, listing));
         }
     }
 }

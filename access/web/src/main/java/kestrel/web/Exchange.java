@@ -235,7 +235,7 @@ public final class Exchange {
             if (!named.matches("[0-9]{1,18}")) {
                 throw HttpError.malformed("history must be the number that the listing gave");
             }
-            Epochs.requireHistory(Long.parseLong(named), markets().listing().history());
+            Epochs.requireHistory(Long.parseLong(named), markets().listing());
         }
         for (String named : target.parameters().getOrDefault(EPOCH, List.of())) {
             if (!named.matches("[0-9]{1,18}")) {

@@ -98,8 +98,7 @@ final class LedgerPages {
     CompletableFuture<Calls.Body> orderEvents(Key key, Fields fields, Markets markets) {
         // So that a cursor of the ledger is not taken for one of these.
         String secret = secrets.get().signing() + ":orders";
-        SignedCursor from =
-                SignedCursor.from(fields, Field.CURSOR, markets.listing().history(), secret);
+        SignedCursor from = SignedCursor.from(fields, Field.CURSOR, markets.listing(), secret);
         return search(
                 new Places(Kind.ORDERS, key.firstAccount(), key.lastAccount(), markets),
                 key,
@@ -107,8 +106,7 @@ final class LedgerPages {
     }
 
     SignedCursor bookmark(Fields fields, Field field, Markets markets) {
-        return SignedCursor.from(
-                fields, field, markets.listing().history(), secrets.get().signing());
+        return SignedCursor.from(fields, field, markets.listing(), secrets.get().signing());
     }
 
     private <T> CompletableFuture<T> search(Places places, Key key, Supplier<Optional<T>> search) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import kestrel.history.Page;
 import kestrel.history.Search;
 import kestrel.protocol.Key;
+import kestrel.protocol.Listing;
 import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ record SignedCursor(long history, List<Long> positions, long sinceStamp) {
     private static final long LATEST_MICROS = Stamp.micros(Long.MAX_VALUE);
 
     /** The one in the field, or else one at the time in {@code since}, or at the ledger's start. */
-    static SignedCursor from(Fields fields, Field field, long history, String secret) {
+    static SignedCursor from(Fields fields, Field field, Listing listing, String secret) {
+        long history = listing.history();
         long sinceStamp = Stamp.at(Math.clamp(fields.micros(Field.SINCE), 0, LATEST_MICROS));
         if (!fields.has(field)) {
             return new SignedCursor(history, List.of(0L), sinceStamp);
@@ -31,7 +33,7 @@ record SignedCursor(long history, List<Long> positions, long sinceStamp) {
         SignedCursor read = parse(text.split("-", -1));
         // Before the signature, since a restore changes the secret.
         if (read != null) {
-            Epochs.requireHistory(read.history, history);
+            Epochs.requireHistory(read.history, listing);
         }
         if (read == null
                 || !MessageDigest.isEqual(

@@ -15,10 +15,21 @@ public record History(long number, long afterMicros) {
     /** In place of a number, from a client that has not seen the venue yet. */
     public static final long UNKNOWN = -1;
 
-    /** A history does not record which of the two it was, and its clients do the same after either. */
-    public static final String BEGUN_BY = "a forced promotion of the standby site, or a restore,";
-
     private static final long DRAWS = 100_000;
+
+    /** What began a history. Ordinals are stored and sent. */
+    public enum Cause {
+        /** Also of the first history. Rules before 0.7 do not record it. */
+        UNKNOWN("a forced promotion of the standby site, or a restore,"),
+        RESTORE("a restore"),
+        FORCED_PROMOTION("a forced promotion of the standby site");
+
+        private final String subject;
+
+        Cause(String subject) {
+            this.subject = subject;
+        }
+    }
 
     /**
      * A backup cannot count the times that it was restored, so a number is the time in seconds and five random digits.
@@ -34,13 +45,18 @@ public record History(long number, long afterMicros) {
     }
 
     /** What to tell whoever comes with something from another history. */
-    public static String ended(long theirs, long current) {
+    public static String ended(long theirs, Listing listing) {
+        long current = listing.history();
         if (theirs > current) {
             return "history " + theirs + " began after this venue's, which is " + current
                     + ", so this is not the venue that you knew; resend nothing here";
         }
-        return "history " + theirs + " is over: " + BEGUN_BY + " has begun history " + current
-                + "; resend nothing, reconcile, and start afresh";
+        return "history " + theirs + " is over: " + begun(listing) + "; resend nothing, reconcile, and start afresh";
+    }
+
+    /** Says what began the venue's history, which is not the first. */
+    public static String begun(Listing listing) {
+        return listing.standing().begunBy().subject + " has begun history " + listing.history();
     }
 
     void write(Encoder out) {

@@ -46,13 +46,34 @@ class StandingTest {
 
     @Test
     void aTradeBelongsToTheHistoryOfItsTime() {
-        Standing twice = Standing.PLAIN.with(new History(7, 100)).with(new History(9, 200));
+        Standing twice = Standing.PLAIN
+                .with(new History(7, 100), History.Cause.RESTORE)
+                .with(new History(9, 200), History.Cause.RESTORE);
         venue = venue.withListing(venue.listing().with(twice));
         apply(new SetHalted(true));
         assertThat(List.of(100L, 101L, 200L, 201L))
                 .map(venue.listing()::historyAt)
                 .containsExactly(0L, 7L, 7L, 9L);
         assertThat(venue.listing().history()).isEqualTo(9);
+    }
+
+    @Test
+    void clientsAreToldWhatBeganTheHistoryAndThoseOfTheLastReleaseSeeNoHalt() {
+        Standing restored = Standing.PLAIN.with(new History(7, 100), History.Cause.RESTORE);
+        assertThat(History.ended(0, venue.listing().with(restored))).contains("a restore has begun history 7");
+
+        venue = venue.withListing(
+                venue.listing().with(restored.with(new History(9, 200), History.Cause.FORCED_PROMOTION)));
+        apply(new SetHalted(true), new SetHalted(false));
+        Encoder sent = new Encoder();
+        venue.listing().standing().writeForClient(sent);
+
+        assertThat(History.ended(7, venue.listing().with(Standing.readAsClient(Decoder.of(sent.toArray())))))
+                .contains("a forced promotion of the standby site has begun history 9")
+                .doesNotContain("restore");
+        Decoder old = Decoder.of(sent.toArray());
+        assertThat(old.list(History::read)).hasSize(2);
+        assertThat(old.u8()).as("the flag of a halt").isZero();
     }
 
     @Test

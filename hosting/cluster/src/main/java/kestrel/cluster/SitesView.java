@@ -26,8 +26,6 @@ public record SitesView(List<SiteStatus> members) {
                         .thenComparing(member -> member.sites().stage() != Stage.HANDED_OVER)
                         .thenComparing(member -> member.part() == Part.CATCHES_UP)
                         .thenComparing(member -> !member.obstacle().isEmpty())
-                        // Each asks the site's other processes at its own times, and any one can begin a promotion.
-                        .thenComparing(member -> !member.shortfall().isEmpty())
                         .thenComparingLong(SiteStatus::lagNanos));
     }
 
@@ -82,7 +80,13 @@ public record SitesView(List<SiteStatus> members) {
 
     /** Why the standby could not take over and trade, or an empty text. */
     public String whyNotReady() {
-        return obstacle().isEmpty() ? best().shortfall() : obstacle();
+        if (!obstacle().isEmpty()) {
+            return obstacle();
+        }
+        return isStandby()
+                ? SiteStatus.agreedShortfall(
+                        members.stream().map(SiteStatus::shortfall).toList())
+                : best().shortfall();
     }
 
     public boolean keepsUp() {

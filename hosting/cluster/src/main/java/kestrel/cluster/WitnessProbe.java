@@ -77,11 +77,13 @@ final class WitnessProbe {
         }
     }
 
+    /** The races run side by side, since a server may keep each loser waiting for seconds. SeaweedFS does. */
     private void run() {
-        try (ExecutorService threads = Executors.newFixedThreadPool(WRITERS)) {
-            for (int race = 0; race < RACES; race++) {
-                race("race-" + race, threads);
-            }
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            CompletableFuture.allOf(IntStream.range(0, RACES)
+                            .mapToObj(race -> CompletableFuture.runAsync(() -> race("race-" + race, threads), threads))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
@@ -113,7 +115,7 @@ final class WitnessProbe {
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         try {
             for (int writer = 0; writer < WRITERS; writer++) {
-                try (DiskFile draft = disk.create(draftOf(writer))) {
+                try (DiskFile draft = disk.create(draftOf(path, writer))) {
                     draft.write(0, contentsOf(writer), 0, FILE_BYTES);
                 }
             }
@@ -121,12 +123,12 @@ final class WitnessProbe {
                     .forEach(writer -> results.add(CompletableFuture.supplyAsync(
                             () -> {
                                 start.arriveAndAwaitAdvance();
-                                return storeIfAbsent.test(draftOf(writer), path);
+                                return storeIfAbsent.test(draftOf(path, writer), path);
                             },
                             threads)));
             CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).join();
         } finally {
-            IntStream.range(0, WRITERS).forEach(writer -> disk.delete(draftOf(writer)));
+            IntStream.range(0, WRITERS).forEach(writer -> disk.delete(draftOf(path, writer)));
         }
         return IntStream.range(0, WRITERS)
                 .filter(writer -> results.get(writer).join())
@@ -134,8 +136,8 @@ final class WitnessProbe {
                 .toList();
     }
 
-    private String draftOf(int writer) {
-        return folder + "/draft-" + writer;
+    private static String draftOf(String path, int writer) {
+        return path + "-draft-" + writer;
     }
 
     private static byte[] contentsOf(int writer) {

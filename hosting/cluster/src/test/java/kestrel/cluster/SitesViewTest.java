@@ -11,10 +11,14 @@ class SitesViewTest {
     private static final String STALE = "it has no whole copy of the ledger";
 
     @Test
-    void aStandbyIsReadyOnceAnyMemberHasSeenThatWhicheverLagsLeast() {
-        assertThat(view(member(1, STALE), member(2, "")).whyNotReady()).isEmpty();
-        assertThat(view(member(2, STALE), member(1, "")).whyNotReady()).isEmpty();
-        assertThat(view(member(2, STALE), member(1, STALE)).whyNotReady()).isEqualTo(STALE);
+    void aStandbyIsReadyOnceTheLiveSiteWouldHandOverWhicheverMemberLagsLeast() {
+        assertThat(view(member(1, STALE), member(2, ""), member(3, "")).whyNotReady())
+                .isEmpty();
+        assertThat(view(member(3, STALE), member(2, ""), member(1, "")).whyNotReady())
+                .isEmpty();
+        assertThat(view(member(1, ""), member(2, STALE), member(3, STALE)).whyNotReady())
+                .isEqualTo(STALE);
+        assertThat(view(member(1, ""), member(2, STALE)).whyNotReady()).isEqualTo(STALE);
     }
 
     private static SitesView view(SiteStatus... members) {

@@ -7,11 +7,13 @@ import kestrel.replication.site.SiteStatus;
 
 /**
  * Judges when the answers to a request about the two sites are a failure. Any one member of a standby can begin a promotion, so once
- * one has taken that request, another's refusal does not mean that the venue stays.
+ * one has taken that request, another's refusal does not mean that the venue stays. And the live site hears of the standby's state later
+ * than the command does, so its first refusal of a standby that has just said that it is ready is not final either.
  */
 final class Refusals {
     private final boolean ofPromotion;
     private final Duration patience;
+    private boolean wasReady;
     private boolean taken;
     private boolean refused;
     private long refusedAt;
@@ -20,6 +22,10 @@ final class Refusals {
     Refusals(boolean ofPromotion, Duration patience) {
         this.ofPromotion = ofPromotion;
         this.patience = patience;
+    }
+
+    void onStandbyReady() {
+        wasReady = true;
     }
 
     /** Whether the live site said so in the last round, and no member may have begun a hand-over in it. */
@@ -38,10 +44,11 @@ final class Refusals {
         if (!ofPromotion) {
             return why;
         }
+        boolean hasLasted = nowNanos - refusedAt > patience.toNanos();
         if (!taken) {
-            return why.map(reason -> "the standby cannot be promoted: " + reason);
+            return why.filter(_ -> hasLasted || !wasReady).map(reason -> "the standby cannot be promoted: " + reason);
         }
-        return why.filter(_ -> nowNanos - refusedAt > patience.toNanos())
+        return why.filter(_ -> hasLasted)
                 .map(reason -> "the standby has not been promoted: " + reason
                         + ". A funds member had taken the request, so it still may be; see kestrel standby status");
     }

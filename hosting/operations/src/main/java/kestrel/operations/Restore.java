@@ -246,7 +246,7 @@ public final class Restore {
             origins.add(funds.replayOrderLog(stamp, history));
         }
         Venue inHistory =
-                last.withListing(last.listing().with(last.listing().standing().with(begun)));
+                last.withListing(last.listing().with(last.listing().standing().with(begun, History.Cause.RESTORE)));
         Venue cleared = new SetHalted(true)
                 .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
                 .withSites(last.sites().alone())

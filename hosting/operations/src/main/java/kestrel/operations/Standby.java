@@ -141,9 +141,12 @@ public final class Standby {
             throw new CommandException(cluster.folder().path() + " is not a standby's folder");
         }
         if (follows(first)) {
-            var _ = settle();
+            Refusals refusals = new Refusals(true, CATCHING_UP);
+            if (settle().whyNotReady().isEmpty()) {
+                refusals.onStandbyReady();
+            }
             requireKey();
-            Optional<String> failure = handOver(force);
+            Optional<String> failure = handOver(force, refusals);
             if (failure.isPresent() && !force) {
                 throw new CommandException(
                         failure.get() + ". If it is lost, add --force, which may lose its last orders and trades");
@@ -176,8 +179,7 @@ public final class Standby {
     }
 
     /** Returns why the live site cannot hand over, if only force can take the venue from it. */
-    private Optional<String> handOver(boolean force) {
-        Refusals refusals = new Refusals(true, CATCHING_UP);
+    private Optional<String> handOver(boolean force, Refusals refusals) {
         SitesView last = insist(
                 new SiteRequest(Kind.HAND_OVER, view().sites()),
                 refusals,

@@ -17,6 +17,15 @@ class RefusalsTest {
     }
 
     @Test
+    void aStandbyThatSaidReadyIsRefusedOnlyOnceTheLiveSiteHasHadTimeToHearThat() {
+        promotion.onStandbyReady();
+
+        assertThat(promotion.judge(List.of("a hole", "a hole"), 0)).isEmpty();
+        assertThat(promotion.judge(List.of("it is 1200 ms behind"), 5)).isEmpty();
+        assertThat(promotion.judge(List.of("a hole"), 11)).contains("the standby cannot be promoted: a hole");
+    }
+
+    @Test
     void aPromotionThatOneMemberTookIsAwaitedAndThenLeftInDoubt() {
         assertThat(promotion.judge(List.of("", "loading"), 0)).isEmpty();
         assertThat(promotion.judge(List.of("loading"), 5)).isEmpty();

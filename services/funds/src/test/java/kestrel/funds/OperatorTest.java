@@ -394,7 +394,7 @@ class OperatorTest extends Story {
     void onlyAnOperatorWithdrawsInAHaltAndOnlyInThatOfARestore() {
         Reply halted = new Reply.Failed(1, Reason.VENUE_HALTED);
         Row out = new Row(ANN, USD, -1);
-        Listing restored = venue.listing.with(venue.listing.standing().with(new History(7, 0)));
+        Listing restored = venue.listing.with(venue.listing.standing().with(new History(7, 0), History.Cause.RESTORE));
         group.leadership.configure(new SetHalted(true).applyTo(FakeVenue.venue(2, restored)));
         operate(new SetFrozen(BOB, true));
         group.failOver();

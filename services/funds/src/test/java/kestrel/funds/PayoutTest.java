@@ -51,7 +51,8 @@ class PayoutTest {
 
         Site restoredAs(long history) {
             Venue last = current();
-            Listing next = last.listing().with(last.listing().standing().with(new History(history, 0)));
+            Listing next =
+                    last.listing().with(last.listing().standing().with(new History(history, 0), History.Cause.RESTORE));
             group.leadership.configure(new SetHalted(true)
                     .applyTo(last.withListing(next))
                     .owingFence(true)

@@ -216,7 +216,7 @@ class ResentTest extends Story {
         History restored = History.after(0, 0, 1, () -> 0);
         group.goBackTo(Rulebook.V0_4);
         group.leadership.configure(
-                FakeVenue.venue(2, venue.listing.with(venue.listing.standing().with(restored))));
+                FakeVenue.venue(2, venue.listing.with(venue.listing.standing().with(restored, History.Cause.RESTORE))));
         venue.seal(0);
         long beforeTheStop = group.micros - 1;
         venue.advanceMillis(20_000);
@@ -229,7 +229,7 @@ class ResentTest extends Story {
     void aCopyFromBeforeTheRestoredVenueWasStartedIsTooOld() {
         History restored = History.after(0, 0, group.micros / 1_000_000, () -> 0);
         group.leadership.configure(
-                FakeVenue.venue(2, venue.listing.with(venue.listing.standing().with(restored))));
+                FakeVenue.venue(2, venue.listing.with(venue.listing.standing().with(restored, History.Cause.RESTORE))));
         venue.seal(0);
         venue.advanceMillis(30_000);
         long toTheOldCluster = group.micros - 1;

@@ -140,7 +140,8 @@ public final class Rivals {
                 .toList();
         Venue venue = blueprint.venue();
         if (history != History.FIRST) {
-            Listing listing = venue.listing().with(venue.listing().standing().with(new History(history, 0)));
+            Listing listing = venue.listing()
+                    .with(venue.listing().standing().with(new History(history, 0), History.Cause.RESTORE));
             venue = new SetHalted(true).applyTo(venue.withListing(listing)).owingFence(true);
         }
         SimSite site = new SimSite(

@@ -28,7 +28,8 @@ class EndedVenueTest {
         assertThat(leaders.venue()).isNull();
         assertThat(mesh.spec()).isEqualTo(Rig.spec());
 
-        Venue restored = new Venue(2, listing.with(Standing.PLAIN.with(new History(7, 1))), List.of(), placement);
+        Venue restored = new Venue(
+                2, listing.with(Standing.PLAIN.with(new History(7, 1), History.Cause.RESTORE)), List.of(), placement);
         leaders.offer(2, restored);
         assertThat(leaders.venue()).isEqualTo(restored);
     }

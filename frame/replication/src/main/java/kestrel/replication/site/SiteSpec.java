@@ -12,6 +12,7 @@ import kestrel.pipeline.spec.ClusterSpec;
 import kestrel.platform.Disk;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
+import kestrel.protocol.Rulebook;
 import kestrel.protocol.Sites;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.Venue;
@@ -116,8 +117,11 @@ public record SiteSpec(
         }
         Listing listing = next.listing();
         History begun = History.after(listing.history(), Stamp.micros(lastStamp), nowMicros / 1_000_000, random);
+        // Release 0.6.0 may yet read this log, and would take the cause for a halt.
+        History.Cause cause =
+                last.rulebook().includes(Rulebook.V0_7) ? History.Cause.FORCED_PROMOTION : History.Cause.UNKNOWN;
         return new SetHalted(true)
-                .applyTo(next.withListing(listing.with(listing.standing().with(begun))))
+                .applyTo(next.withListing(listing.with(listing.standing().with(begun, cause))))
                 .owingFence(last.owesFence() || last.witness().exists());
     }
 }

@@ -1,5 +1,6 @@
 package kestrel.replication.site;
 
+import java.util.List;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
 import kestrel.protocol.Decoder;
@@ -44,6 +45,17 @@ public record SiteStatus(
         CATCHES_UP,
         /** Its site is being promoted, and has yet to log that. */
         TAKES_OVER
+    }
+
+    /**
+     * What two of a standby's members agree on, given each one's {@link #shortfall}. Each asks the site's other processes at its own
+     * times. The commands and the live site must judge by this one rule, or a standby could say that it is ready and be refused.
+     */
+    public static String agreedShortfall(List<String> ofMembers) {
+        List<String> said = ofMembers.stream().sorted().toList();
+        return said.size() >= 2
+                ? said.get(1)
+                : said.isEmpty() ? "it is silent" : "only one of its funds members is heard";
     }
 
     public boolean isOfStandby() {

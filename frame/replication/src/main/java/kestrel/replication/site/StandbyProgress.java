@@ -111,10 +111,8 @@ final class StandbyProgress {
 
     /** Why the standby could not take over now, or an empty text. */
     String shortfall(long nowNanos) {
-        List<String> said = current(nowNanos).map(Report::shortfall).sorted().toList();
-        return said.size() >= 2
-                ? said.get(1)
-                : said.isEmpty() ? "it is silent" : "only one of its funds members is heard";
+        return SiteStatus.agreedShortfall(
+                current(nowNanos).map(Report::shortfall).toList());
     }
 
     /** See {@link OwnProcesses#leastRules}. */

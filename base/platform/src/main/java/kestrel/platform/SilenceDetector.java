@@ -85,7 +85,12 @@ public final class SilenceDetector {
 
     /** Gives the peer the usual timeout for some seconds, as when it has taken on work that it has not been seen at. */
     public void allowForNoise(long nowNanos) {
-        shortMemory.add(usualNanos / MARGIN_TIMES, nowNanos);
+        allowFor(usualNanos, nowNanos);
+    }
+
+    /** The same for any threshold. */
+    public void allowFor(long nanos, long nowNanos) {
+        shortMemory.add(nanos / MARGIN_TIMES, nowNanos);
     }
 
     /** Once true, it stays so until the silence ends. */

@@ -189,6 +189,9 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
 
     public void reportElections(Vitals out) {
         out.add(Vital.FUNDS_ELECTIONS_TOTAL, store.service(), group.term() - site.firstTerm());
+        if (consensus.suspicionNanos() > 0) {
+            out.add(Vital.FUNDS_SUSPICION_SECONDS, store.service(), consensus.suspicionNanos() / 1000);
+        }
     }
 
     /** Runs the machine. */

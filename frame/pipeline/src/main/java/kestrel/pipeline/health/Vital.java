@@ -51,7 +51,8 @@ public enum Vital {
     WITNESS_REACHED("", "Whether this funds member can read the two sites' witness."),
     SITE_LIVE("", "Whether this funds member's site runs the venue, and is neither a standby nor superseded."),
     PAYOUT_LOG_REACHED("", "Whether this funds leader can record withdrawals in the venue's witness."),
-    FUNDS_ELECTIONS_TOTAL("service", "Elections in this member's group at this site, hand-overs included.");
+    FUNDS_ELECTIONS_TOTAL("service", "Elections in this member's group at this site, hand-overs included."),
+    FUNDS_SUSPICION_SECONDS("service", "The silence after which this follower would suspect its leader.");
 
     private final String label;
     private final String help;

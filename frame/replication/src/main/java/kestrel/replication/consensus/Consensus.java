@@ -43,7 +43,8 @@ public final class Consensus {
     private @Nullable Recovery recovery;
     private @Nullable Follower follower;
     private @Nullable Leader leader;
-    private @Nullable Link givenUpOn;
+    /** Whether the other follower suspects the leader, and this one has agreed since the last append. */
+    private boolean hasSeconded;
 
     /** While the lead is being handed over: to whom, and until when that member may take to sync the log. */
     private @Nullable FollowerFeed successor;
@@ -72,7 +73,7 @@ public final class Consensus {
         this.beforeStepDown = beforeStepDown;
         this.couldServe = couldServe;
         this.venueMicros = venueMicros;
-        election = new Election(group, couldServe);
+        election = new Election(group, couldServe, this::leaveTerm);
         stopNotices = new StopNotices(group);
         recovery = Recovery.afterStart(group, store);
         tenures = group.tenures();
@@ -119,6 +120,13 @@ public final class Consensus {
     public boolean isCurrent() {
         return recovery == null
                 && (leader != null ? leader.isEstablished() : follower != null && follower.hasCaughtUp());
+    }
+
+    /** After how long a silence this member would suspect its leader, or zero if it follows none. */
+    public long suspicionNanos() {
+        return follower == null
+                ? 0
+                : group.leaderWatch.thresholdNanos(follower.member, group.host.platform().nanos());
     }
 
     public QuorumView quorumView(Map<String, Health> present) {
@@ -237,19 +245,18 @@ public final class Consensus {
         if (current.log.end() == 0) {
             group.setRefilling(true);
         }
-        long deadline = Agent.IDLE;
-        if (follower != null && nowNanos - follower.heardAt() >= group.patience.nanos(nowNanos)) {
-            givenUpOn = follower.link;
-            group.patience.onGivenUp(nowNanos);
+        long deadline = group.leaderWatch.step(nowNanos);
+        boolean suspects = follower != null && (hasSeconded || group.leaderWatch.suspects(follower.member, nowNanos));
+        if (follower != null && suspects && nowNanos - follower.heardAt() >= group.timeoutNanos) {
             follower = null;
         }
         if (recovery != null) {
-            deadline = recovery.step(nowNanos, current, () -> follower != null);
+            deadline = Math.min(deadline, recovery.step(nowNanos, current, () -> follower != null));
             if (recovery.isDone(current)) {
                 recovery = null;
                 group.onRecovered();
                 // A leader that is there gets a moment to show itself.
-                election.standDown(nowNanos + group.heartbeatNanos());
+                election.standDown(nowNanos + group.retryNanos());
                 group.note("recovered in term " + group.term() + ", with the log at " + current.log.end());
             }
         }
@@ -269,10 +276,14 @@ public final class Consensus {
             long syncAt = syncPace.flush(current.log, recovery != null, nowNanos);
             follower.step(nowNanos, recovery == null, recovery == null && syncPace.isAtLeisure());
             timeCommit(current);
-            return Math.min(syncAt, follower.heardAt() + group.patience.nanos(nowNanos));
+            if (!suspects) {
+                return Math.min(deadline, syncAt);
+            }
+            // It goes on following until the whole timeout has passed, so a suspicion that nobody shares changes nothing.
+            deadline = Math.min(deadline, follower.heardAt() + group.timeoutNanos);
         }
         current.log.flush();
-        return recovery != null ? deadline : election.campaign(nowNanos, current.tail());
+        return recovery != null ? deadline : Math.min(deadline, election.campaign(nowNanos, current.tail()));
     }
 
     /**
@@ -345,7 +356,6 @@ public final class Consensus {
                 && follower.link.equals(from)
                 && election.takeOver(log.tail())) {
             group.reached(RarePath.LEAD_HANDED_OVER);
-            follower = null;
         }
     }
 
@@ -377,8 +387,9 @@ public final class Consensus {
         if (!ask.pre() && ask.term() > group.term()) {
             leaveTerm();
         }
-        boolean hasLeader =
-                leader != null || (follower != null && now - follower.heardAt() < group.patience.nanos(now) * 2 / 3);
+        boolean hasLeader = leader != null || (follower != null && !group.leaderWatch.seconds(follower.member, now));
+        // This member may be the one that should win, and need not wait for its own threshold.
+        hasSeconded |= !hasLeader;
         if (election.onAsk(from, ask, log.tail(), hasLeader)) {
             election.standDown(now + group.timeoutNanos / 2);
         }
@@ -389,7 +400,6 @@ public final class Consensus {
         if (log != null
                 && recovery == null
                 && leader == null
-                && follower == null
                 && election.onVote(from, message, log.tail())) {
             long now = group.host.platform().nanos();
             election.standDown(now);
@@ -399,12 +409,10 @@ public final class Consensus {
     }
 
     private void onAppend(Link from, Decoder message) {
-        if (from.equals(givenUpOn)) {
-            givenUpOn = null;
-            group.patience.onHeardAgain(group.host.platform().nanos());
-        }
+        int member = group.indexOf(from);
         long term = message.varint();
-        if (from.serial() < recoveredOn[group.indexOf(from)]) {
+        group.leaderWatch.onAppend(member, term, group.host.platform().nanos());
+        if (from.serial() < recoveredOn[member]) {
             // The later link may have been that of a replaced machine. A sender that still lives then dials again.
             group.host.mesh().hangUpOn(from.peer());
             return;
@@ -420,11 +428,15 @@ public final class Consensus {
         observe(term);
         Invariant.check(leader == null, "a term has one leader");
         if (follower == null || !follower.link.equals(from)) {
-            group.onRecovered(group.indexOf(from));
+            group.onRecovered(member);
             follower = new Follower(group, log, store, from, scratch);
-            election.standDown(0);
         }
-        follower.onAppend(message);
+        election.standDown(0);
+        hasSeconded = false;
+        // A new term has just been synced, which is no silence of the leader's.
+        long now = group.host.platform().nanos();
+        group.leaderWatch.expect(member, from, now);
+        follower.onAppend(message, now);
     }
 
     private void onAppended(Link from, Decoder message) {

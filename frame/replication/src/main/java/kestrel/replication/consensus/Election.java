@@ -13,6 +13,7 @@ import kestrel.protocol.Decoder;
 final class Election {
     private final Group group;
     private final BooleanSupplier couldServe;
+    private final Runnable beforeStanding;
     private long campaignAt;
     private boolean preVoting;
     private long candidateIn = -1;
@@ -20,18 +21,19 @@ final class Election {
     /** It cannot serve yet, but one that can is short of its log, and so would never get its vote. */
     private boolean standsIn;
 
-    Election(Group group, BooleanSupplier couldServe) {
+    Election(Group group, BooleanSupplier couldServe, Runnable beforeStanding) {
+        this.beforeStanding = beforeStanding;
         this.couldServe = couldServe;
         this.group = group;
     }
 
-    /** For a member that has no leader. */
+    /** For a member that has no leader, or suspects the one that it follows. */
     long campaign(long nowNanos, Tail own) {
         if (!mayStand(own) && !(standsIn && counts(own))) {
             return Agent.IDLE;
         }
         if (nowNanos >= campaignAt) {
-            long pause = group.heartbeatNanos() / 2;
+            long pause = group.leaderWatch.heartbeatNanos() / 2;
             campaignAt = nowNanos + pause + group.host.platform().random().nextLong(pause);
             preVoting = true;
             ask(true, group.term() + 1, own);
@@ -58,8 +60,8 @@ final class Election {
         boolean lacksEntries = own.isAfter(ask.tail());
         boolean granted;
         if (ask.pre()) {
-            boolean losesTie = group.handicap.isWorseThan(ask.handicap())
-                    || (candidate < group.self && !ask.handicap().isWorseThan(group.handicap));
+            boolean losesTie = group.penalty.isWorseThan(ask.penalty())
+                    || (candidate < group.self && !ask.penalty().isWorseThan(group.penalty));
             boolean yields = ask.tail().isAfter(own) || losesTie || !mayStand(own);
             granted = !hasLeader && ask.term() > group.term() && !lacksEntries && yields;
             standsIn |= !hasLeader && lacksEntries;
@@ -103,13 +105,14 @@ final class Election {
     }
 
     /** A request for a vote. */
-    record Ask(boolean pre, long term, LeaderPenalty handicap, Tail tail) {
+    record Ask(boolean pre, long term, LeaderPenalty penalty, Tail tail) {
         static Ask read(Decoder in) {
             return new Ask(in.flag(), in.varint(), LeaderPenalty.read(in), Tail.read(in));
         }
     }
 
     private void stand(Tail own) {
+        beforeStanding.run();
         preVoting = false;
         candidateIn = group.term() + 1;
         group.record(candidateIn, group.self);
@@ -128,7 +131,7 @@ final class Election {
 
     private void ask(boolean pre, long term, Tail own) {
         for (Group.Peer peer : group.peers) {
-            own.write(group.handicap.write(
+            own.write(group.penalty.write(
                     peer.link().begin(MessageType.ASK_VOTE).flag(pre).varint(term)));
             peer.link().send();
         }

@@ -11,6 +11,9 @@ import kestrel.state.Invariant;
 /** A member's dealings with one leader over one connection: it takes entries, learns of commits, and says what is synced. */
 final class Follower {
     final Link link;
+    /** The leader's index. */
+    final int member;
+
     final long term;
     private final Group group;
     private final ReplicatedLog log;
@@ -37,6 +40,7 @@ final class Follower {
         this.log = log;
         this.store = store;
         this.link = link;
+        member = group.indexOf(link);
         block = scratch;
         term = group.term();
         matched = log.commit();
@@ -52,8 +56,8 @@ final class Follower {
     }
 
     /** The rest of an append, after its term. See {@link FollowerFeed}. */
-    void onAppend(Decoder message) {
-        heardAt = group.host.platform().nanos();
+    void onAppend(Decoder message, long nowNanos) {
+        heardAt = nowNanos;
         owesReply = true;
         round = message.varint();
         leaderCommit = message.varint();
@@ -97,7 +101,7 @@ final class Follower {
         }
         caughtUp |= leaderCommit > termStart && log.commit() >= leaderCommit;
         boolean news = durable != toldDurable || atLeisure != toldAtLeisure;
-        if (wantsResend || news || (owesReply && nowNanos - toldAt >= group.heartbeatNanos() / 2)) {
+        if (wantsResend || news || (owesReply && nowNanos - toldAt >= group.retryNanos() * 3 / 4)) {
             Encoder out = link.begin(MessageType.APPENDED)
                     .varint(term)
                     .varint(round)

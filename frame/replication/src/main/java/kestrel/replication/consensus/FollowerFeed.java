@@ -140,8 +140,8 @@ final class FollowerFeed {
     private long dueNanos(long sharedDurable) {
         // A follower that knows the leader's sync works out the commit itself.
         boolean news = sharedDurable > toldDurable || log.commit() > Math.max(toldCommit, toldDurable);
-        long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.heartbeatNanos()) : 0;
-        return sentAt + (news ? newsNanos : group.heartbeatNanos());
+        long newsNanos = atLeisure ? Math.min(LEISURELY_NEWS_NANOS, group.leaderWatch.heartbeatNanos()) : 0;
+        return sentAt + (news ? newsNanos : group.leaderWatch.heartbeatNanos());
     }
 
     private void restart(Cursor from) {

@@ -35,7 +35,7 @@ public final class Group {
     public final List<Peer> peers = new ArrayList<>();
     public final long timeoutNanos;
     public final Incarnations incarnations;
-    final ElectionTimeout patience;
+    final LeaderWatch leaderWatch;
     /** For each other member, whether the third one says that it answers. */
     public final boolean[] vouchedFor = new boolean[ClusterSpec.MEMBERS];
 
@@ -45,7 +45,7 @@ public final class Group {
     /** Whether this member is out, and has heard from only one other since its start. */
     boolean restsOnOneWord;
 
-    public LeaderPenalty handicap = LeaderPenalty.NONE;
+    public LeaderPenalty penalty = LeaderPenalty.NONE;
 
     /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */
     public boolean mayStop;
@@ -74,7 +74,7 @@ public final class Group {
         names = host.mesh().spec().members(partition);
         self = names.indexOf(host.mesh().self());
         timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
-        patience = new ElectionTimeout(timeoutNanos);
+        leaderWatch = new LeaderWatch(timeoutNanos);
         quietSince = host.platform().nanos();
         for (int index = 0; index < names.size(); index++) {
             if (index != self) {
@@ -211,7 +211,8 @@ public final class Group {
         return names.get(index);
     }
 
-    long heartbeatNanos() {
+    /** How soon a question to another member is asked again. */
+    long retryNanos() {
         return timeoutNanos / 6;
     }
 

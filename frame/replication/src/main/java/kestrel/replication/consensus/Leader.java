@@ -84,9 +84,10 @@ public final class Leader {
 
     /** Whether no member that could make a majority has been heard from for too long. */
     boolean isAlone(long nowNanos) {
+        long patienceNanos = group.leaderWatch.patienceNanos(nowNanos);
         for (FollowerFeed feed : feeds) {
             // Where answers have been slow, a new election would meet the same link.
-            long limitNanos = 3 * Math.max(group.patience.nanos(nowNanos), feed.isConnected() ? lag.lastNanos() : 0);
+            long limitNanos = 3 * Math.max(patienceNanos, feed.isConnected() ? lag.lastNanos() : 0);
             if (membership.counts(feed.member) && nowNanos - feed.heardAt() < limitNanos) {
                 return false;
             }

@@ -140,7 +140,7 @@ public final class Recovery {
             return Agent.IDLE;
         }
         if (nowNanos >= askAt) {
-            askAt = nowNanos + group.heartbeatNanos();
+            askAt = nowNanos + group.retryNanos();
             for (Group.Peer peer : group.peers) {
                 peer.link().begin(MessageType.ASK_STANDING).varint(nowNanos);
                 peer.link().send();
@@ -303,7 +303,7 @@ public final class Recovery {
                     || following.getAsBoolean()
                     || !log.log.equals(store.log())
                     || !take(answer, log)) {
-                pullAt = group.host.platform().nanos() + group.heartbeatNanos();
+                pullAt = group.host.platform().nanos() + group.retryNanos();
                 // The other member may be unable to read entries that this one already holds.
                 pullFromEnd = !pullFromEnd;
             }

@@ -44,9 +44,9 @@ public final class FailureDetector {
     private final Leaders leaders;
     private final Consensus consensus;
     private final Condition condition;
-    private final DegradationRule yardstick;
+    private final DegradationRule rule;
     private final Probes probes;
-    private final LeaderPlacement succession;
+    private final LeaderPlacement placement;
     private final ZoneBalance balance;
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
@@ -66,9 +66,9 @@ public final class FailureDetector {
         this.leaders = leaders;
         this.consensus = consensus;
         this.condition = condition;
-        yardstick = DegradationRule.of(group.host.tuning());
+        rule = DegradationRule.of(group.host.tuning());
         probes = new Probes(group);
-        succession = new LeaderPlacement(group, consensus, probes);
+        placement = new LeaderPlacement(group, consensus, probes);
         balance = new ZoneBalance(group, leaders);
     }
 
@@ -122,16 +122,16 @@ public final class FailureDetector {
                 && peers.gateways().stream().anyMatch(probes::isConnected);
         Fitness fitness = new Fitness(
                 waits(peers, nowNanos), lateNanos, group.host.platform().workNanos());
-        succession.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
-        group.handicap = new LeaderPenalty(
+        placement.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
+        group.penalty = new LeaderPenalty(
                 condition.degradation() != null, condition.warming() == Warming.WHILE_LIVE, fitness.workNanos());
-        hasWellFollower = succession.hasWellRival(nowNanos);
+        hasWellFollower = placement.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
-        Degradation own = succession.verdict();
+        Degradation own = placement.verdict();
         condition.onVerdict(group.name(group.self), own == Degradation.FULL_DISK ? null : own);
         if (consensus.leader() != null) {
             boolean resends = nowNanos - followedAt < RESENDS_NANOS;
-            judge(peers, yardstick.excusing(resends ? FLOOD_EXCUSE_NANOS : lateNanos), nowNanos);
+            judge(peers, rule.excusing(resends ? FLOOD_EXCUSE_NANOS : lateNanos), nowNanos);
         } else {
             followedAt = nowNanos;
             suspicions.clear();
@@ -139,7 +139,7 @@ public final class FailureDetector {
         List<String> successors = balance.successors(
                 consensus.leader() != null && !flooded && venue.placement().pendingSplit() == null, nowNanos);
         if (!successors.isEmpty()) {
-            succession.yieldTo(successors, fitness, nowNanos);
+            placement.yieldTo(successors, fitness, nowNanos);
         }
         watchGroups(venue, nowNanos);
         probes.send(nowNanos, this::verdictOn);
@@ -197,7 +197,7 @@ public final class FailureDetector {
                 if (isWorse(process, sound, fair, name -> probes.signs(name).diskNanos())) {
                     seen = Degradation.SLOW_DISK;
                 } else if (isWorse(
-                        process, sound, yardstick, name -> probes.signs(name).coreNanos())) {
+                        process, sound, rule, name -> probes.signs(name).coreNanos())) {
                     seen = Degradation.BUSY_PROCESSORS;
                 } else if (fair.isWorse(
                         probes.lastingWaitNanos(process, nowNanos),

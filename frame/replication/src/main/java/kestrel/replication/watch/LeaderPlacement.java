@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class LeaderPlacement {
     private static final long FRESH_NANOS = 1_000_000_000;
 
-    private record Rival(String name, Fitness fitness, LeaderPenalty handicap, boolean hearsThird, long heardAt) {}
+    private record Rival(String name, Fitness fitness, LeaderPenalty penalty, boolean hearsThird, long heardAt) {}
 
     private final Group group;
     private final Consensus consensus;
     private final Probes probes;
-    private final DegradationRule yardstick;
+    private final DegradationRule rule;
     private final Map<String, Rival> rivals = new TreeMap<>();
     private final Suspicion suspicion = new Suspicion();
-    private final HandOverBackoff restraint = new HandOverBackoff();
+    private final HandOverBackoff backoff = new HandOverBackoff();
     private long ledTerm;
     private long ledSince;
     private long toldAllAt;
@@ -36,18 +36,18 @@ final class LeaderPlacement {
         this.probes = probes;
         this.group = group;
         this.consensus = consensus;
-        yardstick = DegradationRule.of(group.host.tuning());
+        rule = DegradationRule.of(group.host.tuning());
         group.host.mesh().on(MessageType.FITNESS, (from, message) -> {
             long nowNanos = group.host.platform().nanos();
             boolean hearsThird = message.flag();
             group.vouchedFor[thirdBeside(group.indexOf(from)).index()] = hearsThird;
             long degradedInTerm = message.varint();
             if (degradedInTerm > 0) {
-                restraint.onDegradedLeader(degradedInTerm, nowNanos);
+                backoff.onDegradedLeader(degradedInTerm, nowNanos);
             }
             if (message.hasRemaining()) {
-                LeaderPenalty handicap = LeaderPenalty.read(message);
-                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), handicap, hearsThird, nowNanos));
+                LeaderPenalty penalty = LeaderPenalty.read(message);
+                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), penalty, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
             }
@@ -61,7 +61,7 @@ final class LeaderPlacement {
 
     boolean hasWellRival(long nowNanos) {
         return rivals.values().stream()
-                .anyMatch(rival -> !rival.handicap.degraded() && nowNanos - rival.heardAt < FRESH_NANOS);
+                .anyMatch(rival -> !rival.penalty.degraded() && nowNanos - rival.heardAt < FRESH_NANOS);
     }
 
     /**
@@ -74,28 +74,28 @@ final class LeaderPlacement {
                 .map(rival -> corrected(rival, nowNanos))
                 .filter(rival -> own != null
                         && nowNanos - rival.heardAt < FRESH_NANOS
-                        && own.flawBeside(rival.fitness, yardstick) != null)
+                        && own.flawBeside(rival.fitness, rule) != null)
                 .toList();
         Degradation flaw =
-                own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, yardstick);
+                own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, rule);
         if (own != null
                 && flaw != null
                 && gatewaysSilent
-                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, 0)) {
+                && own.holdsUpClientsBeside(better.getFirst().fitness, rule, 0)) {
             suspicion.convict(flaw, nowNanos);
         } else if (own != null
                 && flaw != null
-                && own.holdsUpClientsBeside(better.getFirst().fitness, yardstick, group.timeoutNanos)) {
+                && own.holdsUpClientsBeside(better.getFirst().fitness, rule, group.timeoutNanos)) {
             // Each moment adds to what the next leader must catch up on.
             suspicion.observeGrave(flaw, nowNanos);
         } else if (own != null) {
             suspicion.observe(flaw, nowNanos);
         }
         long unwell = rivals.values().stream()
-                .filter(rival -> rival.handicap.degraded())
+                .filter(rival -> rival.penalty.degraded())
                 .count();
-        if (unwell + (group.handicap.degraded() ? 1 : 0) > 1) {
-            restraint.onMostDegraded(nowNanos);
+        if (unwell + (group.penalty.degraded() ? 1 : 0) > 1) {
+            backoff.onMostDegraded(nowNanos);
         }
         boolean leads = consensus.leader() != null;
         if (leads && ledTerm != group.term()) {
@@ -105,7 +105,7 @@ final class LeaderPlacement {
         boolean failsAsLeader = leads && suspicion.isAcute();
         tell(own, failsAsLeader, nowNanos);
         if (failsAsLeader && own != null && !consensus.isHandingOver()) {
-            restraint.onDegradedLeader(ledTerm, nowNanos);
+            backoff.onDegradedLeader(ledTerm, nowNanos);
             handOver(own, better, nowNanos);
         }
     }
@@ -120,7 +120,7 @@ final class LeaderPlacement {
                 : new Rival(
                         rival.name,
                         rival.fitness.withFollowerWait(probes.waitNanos(rival.name, nowNanos)),
-                        rival.handicap,
+                        rival.penalty,
                         false,
                         rival.heardAt);
     }
@@ -128,12 +128,12 @@ final class LeaderPlacement {
     private void handOver(Fitness own, List<Rival> better, long nowNanos) {
         List<Rival> best = better.stream()
                 .filter(rival ->
-                        better.stream().allMatch(other -> rival.fitness.flawBeside(other.fitness, yardstick) == null))
+                        better.stream().allMatch(other -> rival.fitness.flawBeside(other.fitness, rule) == null))
                 .toList();
-        boolean tenureOver = nowNanos - ledSince >= restraint.leastTenureNanos();
+        boolean tenureOver = nowNanos - ledSince >= backoff.leastTenureNanos();
         List<String> successors = best.stream()
-                .filter(rival -> best.stream().noneMatch(other -> rival.handicap.isWorseThan(other.handicap)))
-                .filter(rival -> tenureOver || own.isCutOffBeside(rival.fitness, yardstick))
+                .filter(rival -> best.stream().noneMatch(other -> rival.penalty.isWorseThan(other.penalty)))
+                .filter(rival -> tenureOver || own.isCutOffBeside(rival.fitness, rule))
                 .map(Rival::name)
                 .toList();
         if (consensus.handOver(successors::contains, nowNanos)) {
@@ -146,7 +146,7 @@ final class LeaderPlacement {
         List<String> fit = rivals.values().stream()
                 .filter(rival -> members.contains(rival.name) && nowNanos - rival.heardAt < FRESH_NANOS)
                 .filter(rival ->
-                        !rival.handicap.isWorseThan(group.handicap) && rival.fitness.flawBeside(own, yardstick) == null)
+                        !rival.penalty.isWorseThan(group.penalty) && rival.fitness.flawBeside(own, rule) == null)
                 .map(Rival::name)
                 .toList();
         var _ = consensus.handOver(fit::contains, nowNanos);
@@ -170,7 +170,7 @@ final class LeaderPlacement {
                     .flag(probes.waitNanos(third, nowNanos) < group.timeoutNanos)
                     .varint(failsAsLeader ? ledTerm : 0);
             if (own != null) {
-                own.write(group.handicap.write(out));
+                own.write(group.penalty.write(out));
             }
             peer.link().send();
         }

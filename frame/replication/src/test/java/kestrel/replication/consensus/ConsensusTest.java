@@ -118,8 +118,8 @@ class ConsensusTest {
     }
 
     @Test
-    void ofTwoWithEqualLogsTheOneWithAHandicapYields() {
-        trio.member(follower).group.handicap = new LeaderPenalty(false, true, 0);
+    void ofTwoWithEqualLogsTheOneWithAPenaltyYields() {
+        trio.member(follower).group.penalty = new LeaderPenalty(false, true, 0);
         trio.commit();
         trio.runSeconds(1);
         trio.host(leader).kill();

@@ -65,6 +65,11 @@ public interface Platform {
         return starvedShare();
     }
 
+    /** For how long the whole process has stood still since its start, other than for its own garbage, as far as that is measured. */
+    default long stalledNanos() {
+        return 0;
+    }
+
     /** How long this machine's processor now takes over a fixed piece of work, or zero if that is not known. */
     default long workNanos() {
         return 0;

@@ -244,7 +244,7 @@ public final class EventLoop implements Platform, AutoCloseable {
         starvation = starvation == null ? Starvation.ofThisThread() : starvation;
     }
 
-    /** Starts to measure {@link #workNanos}, and to count stops of the whole process as starvation. */
+    /** Starts to measure {@link #workNanos} and {@link #stalledNanos}, and to count stops of the whole process as starvation. */
     public void watchProcessor() {
         processor = ProcessorWatch.start();
     }
@@ -277,6 +277,11 @@ public final class EventLoop implements Platform, AutoCloseable {
     @Override
     public boolean isEnding(long processId) {
         return processEnds.hasBegun(processId);
+    }
+
+    @Override
+    public long stalledNanos() {
+        return processor == null ? 0 : processor.stalledNanos();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -22,6 +23,7 @@ final class ProcessorWatch {
     private final long[] workTimes = new long[32];
     private final Stalls stalls = new Stalls();
     private volatile double stalledShare;
+    private final AtomicLong stalledNanos = new AtomicLong();
     private volatile long workNanos;
 
     private ProcessorWatch() {}
@@ -35,6 +37,11 @@ final class ProcessorWatch {
     /** From 0 to 1. Safe from any thread. */
     double stalledShare() {
         return stalledShare;
+    }
+
+    /** In all. Safe from any thread. */
+    long stalledNanos() {
+        return stalledNanos.get();
     }
 
     /** The best of the last second, so that the process's own threads do not count. Zero at first. Safe from any thread. */
@@ -57,6 +64,7 @@ final class ProcessorWatch {
             collectedNanos += newlyCollectedNanos;
             if (overNanos - newlyCollectedNanos > WAKING_NANOS) {
                 stalls.add(overNanos - newlyCollectedNanos, wokeAt);
+                stalledNanos.addAndGet(overNanos - newlyCollectedNanos);
             }
             stalledShare = stalls.share(wokeAt);
             if (naps % NAPS_FOR_EACH_WORK == 0) {

@@ -46,6 +46,7 @@ final class SimProcess implements Platform, Network {
     private long turnAtNanos = Long.MAX_VALUE;
     private long busyUntilNanos;
     private long pausedUntilNanos;
+    private long stalledNanos;
 
     SimProcess(World world, Host host, SplittableRandom random) {
         this.world = world;
@@ -124,6 +125,11 @@ final class SimProcess implements Platform, Network {
     }
 
     @Override
+    public long stalledNanos() {
+        return stalledNanos;
+    }
+
+    @Override
     public long workNanos() {
         return host.workNanos();
     }
@@ -197,7 +203,9 @@ final class SimProcess implements Platform, Network {
     }
 
     void pause(long nanos) {
-        pausedUntilNanos = Math.max(pausedUntilNanos, world.nanos() + nanos);
+        long untilNanos = Math.max(pausedUntilNanos, world.nanos() + nanos);
+        stalledNanos += untilNanos - Math.max(pausedUntilNanos, world.nanos());
+        pausedUntilNanos = untilNanos;
     }
 
     void opened(SimConnection connection) {

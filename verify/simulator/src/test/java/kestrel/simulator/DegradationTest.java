@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import kestrel.client.Client;
 import kestrel.client.ClientOptions;
 import kestrel.client.Report;
@@ -17,16 +15,13 @@ import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.ServiceNames;
 import kestrel.pipeline.spec.Setting;
-import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.RarePath;
-import kestrel.protocol.Allowance;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
 import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.Balance;
 import kestrel.simworld.Host;
-import kestrel.simworld.World;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,14 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class DegradationTest {
     private static final Duration CURE = Duration.ofSeconds(2);
-    private static final Duration REPLACING = Duration.ofSeconds(8);
-    private static final Tuning TUNING = Tuning.DEFAULT
-            .with(Setting.FUNDS_SEGMENT_BYTES, 32 << 10)
-            .with(Setting.FUNDS_CACHE_BYTES, 1 << 20)
-            .with(Setting.SEGMENT_BYTES, 32 << 10)
-            .with(Setting.CACHE_BYTES, 64 << 10)
-            .with(Setting.DISK_RESERVE_BYTES, 1 << 20)
-            .with(Setting.REPLACE_TWIN_MS, REPLACING.toMillis());
 
     @ParameterizedTest
     @CsvSource({
@@ -138,7 +125,7 @@ class DegradationTest {
         Machine patient = floor.firstOf(Role.MATCHING);
         floor.inflict(illness, patient);
         floor.within(
-                REPLACING.multipliedBy(2),
+                Floor.REPLACING.multipliedBy(2),
                 () -> floor.cluster.copies().stream()
                         .noneMatch(copy -> copy.machine().equals(patient)));
 
@@ -422,109 +409,11 @@ class DegradationTest {
 
     @Test
     void amongManyMachinesHiccupsOfTheNetworkMoveNoTwin() {
-        Floor floor = new Floor(1, 80, TUNING.with(Setting.RELAYS, 8).with(Setting.REPLACE_TWIN_MS, 500));
+        Floor floor = new Floor(1, 80, Floor.TUNING.with(Setting.RELAYS, 8).with(Setting.REPLACE_TWIN_MS, 500));
         floor.world.network().pace(Duration.ofMillis(2));
         floor.world.network().stalls(0.02, Duration.ofMillis(50));
         floor.pass(6);
 
         assertThat(floor.world.rarePaths()).doesNotContainKey(RarePath.TWIN_REPLACED);
-    }
-
-    /** A cluster, with traders at work. */
-    private static final class Floor {
-        final World world = new World(1);
-        final Cluster cluster;
-        final Evidence evidence;
-
-        Floor(int partitions) {
-            this(partitions, 3, TUNING);
-        }
-
-        Floor(int partitions, int matching, Tuning tuning) {
-            Duration gap = Duration.ofMillis(20);
-            int shards = Math.ceilDiv(matching, 2);
-            Scenario scenario = new Scenario(
-                    partitions, matching, shards, shards, 2, 4, gap, gap, gap, List.of(), false, false, tuning);
-            Blueprint blueprint = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
-            cluster = new Cluster(world, blueprint);
-            evidence = new Evidence(world, blueprint, Lateness.in(cluster), true, false);
-            within(Duration.ofSeconds(20), cluster::isLive);
-            CursorExpiryCheck grace = new CursorExpiryCheck(world, scenario, cluster);
-            List<Trader> traders = List.of(
-                    new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 0),
-                    new Trader(world, scenario, cluster, evidence, grace, Controls.none(), 1));
-            new Treasurer(world, scenario, blueprint, evidence, false)
-                    .openAccounts(() -> traders.forEach(trader -> trader.trade(true)));
-            pass(1);
-        }
-
-        Runnable inflict(DegradationKind illness, Machine patient) {
-            return illness.inflict(world, cluster, patient);
-        }
-
-        List<Machine> members() {
-            return cluster.holders(ServiceNames.funds(0));
-        }
-
-        Machine leader() {
-            return members().stream().filter(Machine::leads).findFirst().orElseThrow();
-        }
-
-        long unusedAccountOf(int partition) {
-            return LongStream.iterate(1000, account -> account + 1)
-                    .filter(account -> cluster.blueprint.listing().partitionOf(account) == partition)
-                    .findFirst()
-                    .orElseThrow();
-        }
-
-        Machine runningMember(boolean leads) {
-            return members().stream()
-                    .filter(member -> member.host.isRunning() && member.leads() == leads)
-                    .findFirst()
-                    .orElseThrow();
-        }
-
-        Machine firstOf(Role role) {
-            return cluster.machines.stream()
-                    .filter(machine -> machine.process.role() == role && !machine.leads())
-                    .findFirst()
-                    .orElseThrow();
-        }
-
-        List<Machine> degraded() {
-            return cluster.machines.stream()
-                    .filter(machine -> machine.degradation() != null)
-                    .toList();
-        }
-
-        long handOvers() {
-            return world.rarePaths().getOrDefault(RarePath.SICK_LEADER_REPLACED, 0L);
-        }
-
-        void requireGoodService() {
-            long refusals = evidence.faultRefusals();
-            long finished = evidence.finishedRequests();
-            pass(1);
-            assertThat(evidence.faultRefusals()).isEqualTo(refusals);
-            assertThat(evidence.finishedRequests()).isGreaterThan(finished + 20);
-        }
-
-        void requireOrdersRefused() {
-            pass(1);
-            long refusals = evidence.faultRefusals();
-            long orders = evidence.acceptedOrders();
-            pass(1);
-            assertThat(evidence.acceptedOrders()).isEqualTo(orders);
-            assertThat(evidence.faultRefusals()).isGreaterThan(refusals);
-        }
-
-        void pass(long seconds) {
-            world.runFor(Duration.ofSeconds(seconds));
-            evidence.requireNoViolationSoFar();
-        }
-
-        void within(Duration limit, BooleanSupplier reached) {
-            assertThat(world.runUntil(reached, limit)).as(cluster::describe).isTrue();
-        }
     }
 }

@@ -126,7 +126,8 @@ public final class Consensus {
     public long suspicionNanos() {
         return follower == null
                 ? 0
-                : group.leaderWatch.thresholdNanos(follower.member, group.host.platform().nanos());
+                : group.leaderWatch.thresholdNanos(
+                        follower.member, group.host.platform().nanos());
     }
 
     public QuorumView quorumView(Map<String, Health> present) {
@@ -279,7 +280,8 @@ public final class Consensus {
             if (!suspects) {
                 return Math.min(deadline, syncAt);
             }
-            // It goes on following until the whole timeout has passed, so a suspicion that nobody shares changes nothing.
+            // It goes on following until the whole timeout has passed, so a suspicion that nobody shares changes
+            // nothing.
             deadline = Math.min(deadline, follower.heardAt() + group.timeoutNanos);
         }
         current.log.flush();
@@ -397,10 +399,7 @@ public final class Consensus {
 
     private void onVote(Link from, Decoder message) {
         observe(message.varint());
-        if (log != null
-                && recovery == null
-                && leader == null
-                && election.onVote(from, message, log.tail())) {
+        if (log != null && recovery == null && leader == null && election.onVote(from, message, log.tail())) {
             long now = group.host.platform().nanos();
             election.standDown(now);
             leader = new Leader(group, log, store, now - election.stoodAt(), now);

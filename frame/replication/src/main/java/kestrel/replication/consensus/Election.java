@@ -5,6 +5,7 @@ import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Encoder;
 
 /**
  * Raft's election with pre-vote, for a group of three, in which one other vote wins. Of two members without a leader,
@@ -107,7 +108,11 @@ final class Election {
     /** A request for a vote. */
     record Ask(boolean pre, long term, LeaderPenalty penalty, Tail tail) {
         static Ask read(Decoder in) {
-            return new Ask(in.flag(), in.varint(), LeaderPenalty.read(in), Tail.read(in));
+            boolean pre = in.flag();
+            long term = in.varint();
+            LeaderPenalty penalty = LeaderPenalty.read(in);
+            Tail tail = Tail.read(in);
+            return new Ask(pre, term, penalty.readRest(in), tail);
         }
     }
 
@@ -131,8 +136,9 @@ final class Election {
 
     private void ask(boolean pre, long term, Tail own) {
         for (Group.Peer peer : group.peers) {
-            own.write(group.penalty.write(
-                    peer.link().begin(MessageType.ASK_VOTE).flag(pre).varint(term)));
+            Encoder out = peer.link().begin(MessageType.ASK_VOTE).flag(pre).varint(term);
+            own.write(group.penalty.write(out));
+            group.penalty.writeRest(out);
             peer.link().send();
         }
     }

@@ -47,6 +47,9 @@ public final class Group {
 
     public LeaderPenalty penalty = LeaderPenalty.NONE;
 
+    /** For each other member, the last that it has told. */
+    public final LeaderPenalty[] penalties = new LeaderPenalty[ClusterSpec.MEMBERS];
+
     /** Whether this member holds a lease to stop, and so asks to be put in maintenance. */
     public boolean mayStop;
 
@@ -75,6 +78,7 @@ public final class Group {
         self = names.indexOf(host.mesh().self());
         timeoutNanos = host.tuning().nanos(Setting.FAILURE_TIMEOUT_MS);
         leaderWatch = new LeaderWatch(timeoutNanos);
+        Arrays.fill(penalties, LeaderPenalty.NONE);
         quietSince = host.platform().nanos();
         for (int index = 0; index < names.size(); index++) {
             if (index != self) {

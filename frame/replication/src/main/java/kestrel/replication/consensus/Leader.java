@@ -1,7 +1,6 @@
 package kestrel.replication.consensus;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.function.Predicate;
 import kestrel.pipeline.Store;
 import kestrel.pipeline.spec.Setting;
@@ -95,7 +94,7 @@ public final class Leader {
         return true;
     }
 
-    /** The follower that could lead soonest, among those that {@code wanted} accepts, or null if none keeps up. */
+    /** The follower that would lead best, or else soonest, among those that {@code wanted} accepts. Null if none keeps up. */
     @Nullable
     FollowerFeed successor(Predicate<String> wanted, long nowNanos) {
         return Arrays.stream(feeds)
@@ -104,8 +103,18 @@ public final class Leader {
                         && !feed.mayStop()
                         && (isKeepingUp(feed, nowNanos)
                                 || (hasNoEntry() && feed.hasAnswered() && feed.synced() >= termStart)))
-                .max(Comparator.comparingLong(FollowerFeed::synced))
+                .reduce(this::betterSuccessor)
                 .orElse(null);
+    }
+
+    private FollowerFeed betterSuccessor(FollowerFeed one, FollowerFeed other) {
+        if (group.penalties[one.member].isWorseThan(group.penalties[other.member])) {
+            return other;
+        }
+        if (group.penalties[other.member].isWorseThan(group.penalties[one.member])) {
+            return one;
+        }
+        return other.synced() > one.synced() ? other : one;
     }
 
     /** The follower that has said that it is about to be stopped, or an empty text. */

@@ -48,6 +48,7 @@ public final class FailureDetector {
     private final Probes probes;
     private final LeaderPlacement placement;
     private final ZoneBalance balance;
+    private final Steadiness steadiness = new Steadiness();
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
     private final Map<String, Long> excusedUntil = new HashMap<>();
@@ -123,8 +124,12 @@ public final class FailureDetector {
         Fitness fitness = new Fitness(
                 waits(peers, nowNanos), lateNanos, group.host.platform().workNanos());
         placement.look(couldLead ? fitness : null, gatewaysSilent, nowNanos);
+        steadiness.observe(group.host.platform().stalledNanos(), nowNanos);
         group.penalty = new LeaderPenalty(
-                condition.degradation() != null, condition.warming() == Warming.WHILE_LIVE, fitness.workNanos());
+                condition.degradation() != null,
+                condition.warming() == Warming.WHILE_LIVE,
+                steadiness.stallNanos(),
+                fitness.workNanos());
         hasWellFollower = placement.hasWellRival(nowNanos);
         // A full disk needs no judge, and is well as soon as it has room.
         Degradation own = placement.verdict();
@@ -139,7 +144,7 @@ public final class FailureDetector {
         List<String> successors = balance.successors(
                 consensus.leader() != null && !flooded && venue.placement().pendingSplit() == null, nowNanos);
         if (!successors.isEmpty()) {
-            placement.yieldTo(successors, fitness, nowNanos);
+            var _ = placement.yieldTo(successors, fitness, nowNanos);
         }
         watchGroups(venue, nowNanos);
         probes.send(nowNanos, this::verdictOn);

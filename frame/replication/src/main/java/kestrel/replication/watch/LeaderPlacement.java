@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the lead with a member that serves well. The members tell each other their {@link Fitness}; one that another
- * clearly beats is degraded, and if it leads, it hands over. It changes no rule of voting, so it cannot affect safety.
+ * clearly beats is degraded, and if it leads, it hands over. So does a leader whose machine stalls much more than a warm
+ * follower's. It changes no rule of voting, so it cannot affect safety.
  */
 final class LeaderPlacement {
     private static final long FRESH_NANOS = 1_000_000_000;
+
+    private static final long FIRST_UNSTEADY_TENURE_NANOS = 10_000_000_000L;
+    private static final long LONGEST_UNSTEADY_TENURE_NANOS = 64 * FIRST_UNSTEADY_TENURE_NANOS;
 
     private record Rival(String name, Fitness fitness, LeaderPenalty penalty, boolean hearsThird, long heardAt) {}
 
@@ -31,6 +35,8 @@ final class LeaderPlacement {
     private long ledTerm;
     private long ledSince;
     private long toldAllAt;
+    /** How long it must have led before it yields to a steadier member. */
+    private long unsteadyTenureNanos = FIRST_UNSTEADY_TENURE_NANOS;
 
     LeaderPlacement(Group group, Consensus consensus, Probes probes) {
         this.probes = probes;
@@ -47,7 +53,10 @@ final class LeaderPlacement {
             }
             if (message.hasRemaining()) {
                 LeaderPenalty penalty = LeaderPenalty.read(message);
-                rivals.put(from.peer(), new Rival(from.peer(), Fitness.read(message), penalty, hearsThird, nowNanos));
+                Fitness fitness = Fitness.read(message);
+                penalty = penalty.readRest(message);
+                group.penalties[group.indexOf(from)] = penalty;
+                rivals.put(from.peer(), new Rival(from.peer(), fitness, penalty, hearsThird, nowNanos));
             } else {
                 rivals.remove(from.peer());
             }
@@ -76,8 +85,7 @@ final class LeaderPlacement {
                         && nowNanos - rival.heardAt < FRESH_NANOS
                         && own.flawBeside(rival.fitness, rule) != null)
                 .toList();
-        Degradation flaw =
-                own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, rule);
+        Degradation flaw = own == null || better.isEmpty() ? null : own.flawBeside(better.getFirst().fitness, rule);
         if (own != null
                 && flaw != null
                 && gatewaysSilent
@@ -107,6 +115,21 @@ final class LeaderPlacement {
         if (failsAsLeader && own != null && !consensus.isHandingOver()) {
             backoff.onDegradedLeader(ledTerm, nowNanos);
             handOver(own, better, nowNanos);
+        } else if (leads && own != null && !consensus.isHandingOver() && nowNanos - ledSince >= unsteadyTenureNanos) {
+            yieldToSteadier(own, nowNanos);
+        }
+    }
+
+    private void yieldToSteadier(Fitness own, long nowNanos) {
+        List<String> steadier = rivals.values().stream()
+                .filter(rival -> !rival.penalty.cold() && group.penalty.stallsMoreThan(rival.penalty))
+                .map(Rival::name)
+                .toList();
+        if (!steadier.isEmpty() && yieldTo(steadier, own, nowNanos)) {
+            group.note("its machine stands still for " + group.penalty.stallNanos() / 1_000_000
+                    + " ms in a bad second, so it passes the lead to a steadier member");
+            // If the stalls come from the load, they follow the lead, and the members must not take turns for ever.
+            unsteadyTenureNanos = Math.min(4 * unsteadyTenureNanos, LONGEST_UNSTEADY_TENURE_NANOS);
         }
     }
 
@@ -141,15 +164,15 @@ final class LeaderPlacement {
         }
     }
 
-    /** Hands over to one of these, if it would serve as well. */
-    void yieldTo(List<String> members, Fitness own, long nowNanos) {
+    /** Hands over to one of these, if it would serve as well. Returns whether it does. */
+    boolean yieldTo(List<String> members, Fitness own, long nowNanos) {
         List<String> fit = rivals.values().stream()
                 .filter(rival -> members.contains(rival.name) && nowNanos - rival.heardAt < FRESH_NANOS)
                 .filter(rival ->
                         !rival.penalty.isWorseThan(group.penalty) && rival.fitness.flawBeside(own, rule) == null)
                 .map(Rival::name)
                 .toList();
-        var _ = consensus.handOver(fit::contains, nowNanos);
+        return consensus.handOver(fit::contains, nowNanos);
     }
 
     private Group.Peer thirdBeside(int member) {
@@ -171,6 +194,7 @@ final class LeaderPlacement {
                     .varint(failsAsLeader ? ledTerm : 0);
             if (own != null) {
                 own.write(group.penalty.write(out));
+                group.penalty.writeRest(out);
             }
             peer.link().send();
         }

@@ -119,7 +119,7 @@ class ConsensusTest {
 
     @Test
     void ofTwoWithEqualLogsTheOneWithAPenaltyYields() {
-        trio.member(follower).group.penalty = new LeaderPenalty(false, true, 0);
+        trio.member(follower).group.penalty = new LeaderPenalty(false, true, 0, 0);
         trio.commit();
         trio.runSeconds(1);
         trio.host(leader).kill();

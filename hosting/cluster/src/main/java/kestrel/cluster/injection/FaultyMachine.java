@@ -141,6 +141,11 @@ public final class FaultyMachine implements Platform {
     }
 
     @Override
+    public long stalledNanos() {
+        return real.stalledNanos();
+    }
+
+    @Override
     public long workNanos() {
         return real.workNanos();
     }

@@ -307,6 +307,21 @@ class OnceTest extends Story {
     }
 
     @Test
+    void theWindowOfACancelBeginsOnlyOnceItsShardHasAnswered() {
+        answers(buy(1, BTC_USD, 10, 5));
+        group.deadShards.set(0);
+        answers(cancel(2, BTC_USD, 1).with(ONCE));
+        passMillis((Fate.MAX_WINDOW_SECONDS + 100) * 1000);
+        assertThat(answers(cancel(2, BTC_USD, 1).with(ONCE))).containsExactly("repeated");
+
+        group.deadShards.clear();
+        passMillis((Fate.MAX_WINDOW_SECONDS - 1) * 1000);
+        assertThat(fate(2).outcome()).isEqualTo(Outcome.APPLIED);
+        passMillis(4000);
+        assertThat(fate(2)).isEqualTo(Fate.UNKNOWN);
+    }
+
+    @Test
     void aResendThatComesAfterTheWindowIsTooOldToJudge() {
         answers(
                 buy(5, BTC_USD, 10, 5).with(ONCE),

@@ -24,7 +24,7 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `LinkFormatTest` | It pins the messages by link version and latest rules, since 0.7.0 adds some under the same link version |
 | `OrderLogSeedsTest` | Its seeds run in `SeedsTest` |
 | The planted bugs `read-trusts-a-restarted-twin`, `roll-call-*` and `pending-receipt-dropped` | Their code is gone, or was left out |
-| `Statements` | An ended order's fate may have a label, which must be the reported one. Stop prices and the uncross mark are compared too |
+| `Statements` | An ended order's fate must have the reported label, unless the venue began on 0.6.0. Stop prices and the uncross mark are compared too |
 | `LedgerCheck` | A frozen account's stop may be a taker, as its resting order may be a maker |
 | The checker's `STALE_OR_LATE` | A quote that can have been late may have stood for the next one's lock |
 | `BookBytesTest`, `CapacityTest` | An order counts as 412 bytes. The growth between two sizes is held to that with no allowance; the fixed allowance went from 2 to 4 MiB |

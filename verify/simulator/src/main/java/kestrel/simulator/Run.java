@@ -137,7 +137,7 @@ public final class Run {
                 .mapToObj(index -> new Trader(world, scenario, cluster, evidence, grace, controls, index))
                 .toList();
         if (previous != null && !previous.rulebook().includes(Rulebook.V0_7)) {
-            traders.forEach(trader -> trader.statements.allowUnmarkedUncrosses());
+            traders.forEach(trader -> trader.statements.allowWhatEarlierReleasesLack());
         }
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new DegradationInjector(seed, world, scenario, cluster, evidence);

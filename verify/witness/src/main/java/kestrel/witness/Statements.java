@@ -77,10 +77,12 @@ public final class Statements {
     private final List<String> problems = new ArrayList<>();
     private final Map<Integer, Integer> origins = new HashMap<>();
     private boolean marksEveryUncross = true;
+    private boolean keepsEveryLabel = true;
 
-    /** For a venue that has gateways of 0.6.0, whose lists of fills do not say which were an uncross's. */
-    public void allowUnmarkedUncrosses() {
+    /** For a venue that began on 0.6.0, whose lists of fills do not say which were an uncross's, and whose receipts have no labels. */
+    public void allowWhatEarlierReleasesLack() {
         marksEveryUncross = false;
+        keepsEveryLabel = false;
     }
 
     /** The open orders of a pair that was relisted can be read under any of its ids. */
@@ -288,11 +290,10 @@ public final class Statements {
         require(right, told.request + " had the fate " + fate + ", but ended as " + ending);
     }
 
-    private static boolean isSameEnd(@Nullable OrderState reported, OrderState told) {
-        // Under the rules of 0.6.0, and for FIX, a receipt has no label.
+    private boolean isSameEnd(@Nullable OrderState reported, OrderState told) {
         return reported != null
                 && told.equals(new OrderState(
-                        told.label().isEmpty() ? "" : reported.label(),
+                        told.label().isEmpty() && !keepsEveryLabel ? "" : reported.label(),
                         reported.price(),
                         reported.total(),
                         reported.filled(),

@@ -255,7 +255,7 @@ public final class Client implements Agent {
         return fateOfRepeat(account, clientOrderId, 0);
     }
 
-    /** The same, for the request with this {@link kestrel.protocol.OrderField#ORIGIN} alone, unless that is zero. */
+    /** The same, for the request with this {@link kestrel.protocol.Request#origin} alone, unless that is zero. */
     public CompletableFuture<Fate> fateOfRepeat(long account, long clientOrderId, int origin) {
         return query(queries -> queries.fate(account, clientOrderId, true, origin));
     }

@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.protocol.Listing;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -69,7 +68,7 @@ final class Queries {
     CompletableFuture<Fate> fateOfFirst(Request repeated) {
         long account = repeated.account;
         long clientOrderId = repeated.clientOrderId;
-        int origin = (int) repeated.get(OrderField.ORIGIN);
+        int origin = repeated.origin();
         int pair = Quotes.pairOf(repeated);
         return fate(account, id -> new AccountCall.ReadFate(id, account, clientOrderId, true, origin, 0, pair));
     }

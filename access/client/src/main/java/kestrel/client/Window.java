@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Fields;
 import kestrel.protocol.MalformedException;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestCodec;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.funds.RequestRun;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,7 @@ final class Window {
 
     /** Gives the request the next number, or returns false if the oldest unanswered one is too far back. */
     boolean add(Request request, long tag) {
-        if (releasedUpTo < 0 && !request.isPlain()) {
+        if (releasedUpTo < 0 && !request.fields().isEmpty()) {
             releasedUpTo = next - 1;
         }
         if (next - answeredUpTo > RequestRun.WINDOW && next - answeredUpTo() > RequestRun.WINDOW) {
@@ -113,12 +113,12 @@ final class Window {
         return put(request, next, tag, State.UNANSWERED, maxCapacity);
     }
 
-    /** A closed slot would keep its options alive until it is reused, for every young collection to copy. */
+    /** A closed slot would keep its fields alive until it is reused, for every young collection to copy. */
     void releaseOptions() {
         for (; releasedUpTo >= 0 && releasedUpTo + 1 < next; releasedUpTo++) {
             Slot slot = ring[index(releasedUpTo + 1)];
             if (slot.state == State.CLOSED) {
-                slot.request.setOptions(RequestOptions.NONE);
+                slot.request.withFields(Fields.NONE);
             } else if (slot.request.number == releasedUpTo + 1) {
                 return;
             }

@@ -150,7 +150,7 @@ final class Executions {
             return;
         }
         OrderState state = OrderState.ofNew(request);
-        if (own || !request.options.isTracked()) {
+        if (own || !request.isTracked()) {
             orders.putPlaced(request, state);
         }
         execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
@@ -201,7 +201,7 @@ final class Executions {
         boolean amends = cause != null && cause.action != Action.NEW;
         // A cancel from elsewhere comes unasked, under the name by which this session knows the order.
         boolean renames = cause != null && amends && (own || dropCopy || cause.action == Action.REPLACE);
-        String given = cause != null && renames ? cause.options.label() : "";
+        String given = cause != null && renames ? cause.label().toString() : "";
         boolean takesName = !given.isEmpty() && (own || dropCopy || mayTakeLabel(account, id, given));
         String label = takesName ? given : state.label();
         String before = !renames ? "" : state.label().isEmpty() ? Long.toString(id) : state.label();

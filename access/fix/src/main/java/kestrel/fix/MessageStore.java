@@ -274,12 +274,12 @@ final class MessageStore {
         };
     }
 
-    /** The {@link kestrel.protocol.OrderField#ORIGIN} of every copy of this incoming message. None is read before the Logon's reply is durable. */
+    /** The {@link kestrel.protocol.Request#origin} of every copy of this incoming message. None is read before the Logon's reply is durable. */
     int originOf(long seq) {
         return (firstOrigin + (int) seq) | Integer.MIN_VALUE;
     }
 
-    /** Its {@link kestrel.protocol.OrderField#SEQUENCE}. */
+    /** Its {@link kestrel.protocol.Request#sequence}. */
     long sequenceOf(long seq) {
         return ((long) (firstOrigin >>> 2) << Integer.SIZE) + seq;
     }

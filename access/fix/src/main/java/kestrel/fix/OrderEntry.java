@@ -7,7 +7,6 @@ import static kestrel.state.RecordTable.NONE;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +21,6 @@ import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Support;
 import kestrel.protocol.Action;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -275,7 +273,7 @@ final class OrderEntry {
             askFate(() -> venue.client().fateOfFirst(copy), fate -> onPartAnswered(ticket, quotes, copy, denial, fate));
         } else if (denial == Reason.REPEATED && (first == null || first.state() == Fate.State.UNKNOWN)) {
             // Another message had the same id and terms, and its rejection stands.
-            Request copy = new Request().copyFrom(part).with(OrderField.ORIGIN, 0);
+            Request copy = new Request().copyFrom(part).withOrigin(0);
             askFate(
                     () -> venue.client().fateOfFirst(copy),
                     fate -> onPartDecided(ticket, quotes, copy, Reason.DUPLICATE_ID, fate));
@@ -450,14 +448,12 @@ final class OrderEntry {
         undecided.add(ticket);
         // Only copies are compared, and only with what can supersede them.
         boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
-        next.with(OrderField.SEQUENCE, compared ? store.sequenceOf(ticket.seq) : 0);
-        next.with(OrderField.ORIGIN, Integer.toUnsignedLong(ticket.origin));
+        next.withSequence(compared ? store.sequenceOf(ticket.seq) : 0);
+        next.withOrigin(ticket.origin);
         int nameCheck = next.action == Action.NEW ? Ids.checkOf(ticket.clOrdId) : ticket.targetCheck;
-        next.with(OrderField.NAME_CHECK, Integer.toUnsignedLong(nameCheck));
+        next.withNameCheck(nameCheck);
         if (ticket.target != Ids.numberOf(ticket.origClOrdId) && !ticket.origClOrdId.isEmpty()) {
-            next.with(next.options.withFields(next.options
-                    .fields()
-                    .with(OrderField.TARGET_NAME, ticket.origClOrdId.getBytes(StandardCharsets.US_ASCII))));
+            next.withTargetName(ticket.origClOrdId);
         }
         if (next.action == Action.NEW && ticket.badTerms == null) {
             store.names.remove(next.account, next.clientOrderId);

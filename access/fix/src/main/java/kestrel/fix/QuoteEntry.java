@@ -55,12 +55,10 @@ final class QuoteEntry {
         for (Part part : parts) {
             Request request = part.request();
             if (request.action == Action.PROTECT) {
-                request.with(request.options.withOnce().withValidUntil(protectUntil));
+                request.withOnce().withValidUntil(protectUntil);
             } else {
-                request.with(request.options.withOnce()).with(OrderField.ID_APART, Quotes.APART);
-                request.with(
-                        OrderField.ORIGIN,
-                        store.predatesOrigins(ticket.seq) ? 0 : Integer.toUnsignedLong(ticket.origin));
+                request.withOnce().with(OrderField.ID_APART, Quotes.APART);
+                request.withOrigin(store.predatesOrigins(ticket.seq) ? 0 : ticket.origin);
                 Quotes.failIfPlacing(request, ticket.possDup ? Reason.STALE : null);
             }
         }

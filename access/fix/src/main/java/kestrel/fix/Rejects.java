@@ -10,10 +10,8 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.nio.charset.StandardCharsets;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -102,13 +100,12 @@ final class Rejects {
     void onFailed(Report done, Request request) {
         boolean replace = request.action == Action.REPLACE;
         Ticket ticket = new Ticket(0, replace ? "G" : "F", false);
-        ticket.clOrdId = request.options.label();
+        ticket.clOrdId = request.label().toString();
         ticket.account = request.account;
         ticket.id = request.clientOrderId;
         ticket.target = request.target;
         ticket.symbol = context.markets().pair(done.pair).name();
-        ticket.origClOrdId =
-                new String(request.options.fields().bytes(OrderField.TARGET_NAME), StandardCharsets.US_ASCII);
+        ticket.origClOrdId = request.targetName().toString();
         String text = done.reasonText() + " pair_seq=" + done.pairSeq;
         if (replace && request.locked != 0) {
             int asset = context.markets().pair(done.pair).paidAsset(request.side);

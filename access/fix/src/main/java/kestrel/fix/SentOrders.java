@@ -57,7 +57,7 @@ final class SentOrders {
         OrderTable.Id key = new OrderTable.Id(order.account, order.clientOrderId);
         Sent sent = orders.get(key);
         if (sent == null) {
-            sent = new Sent(key, order.options.label(), NEVER);
+            sent = new Sent(key, order.label().toString(), NEVER);
             orders.put(key, sent);
         }
         log(sent);

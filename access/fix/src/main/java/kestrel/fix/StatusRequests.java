@@ -337,7 +337,7 @@ final class StatusRequests {
 
     private OrderState asOf(OrderState listed, Report event) {
         OrderState state = notBefore(listed, event);
-        String label = event.request == null ? "" : event.request.options.label();
+        String label = event.request == null ? "" : event.request.label().toString();
         return Executions.labelled(state, label.isEmpty() ? state.label() : label);
     }
 

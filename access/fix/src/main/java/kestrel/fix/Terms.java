@@ -8,7 +8,6 @@ import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
 import kestrel.fix.wire.Kestrel;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderType;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
@@ -91,8 +90,8 @@ final class Terms {
         replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         replace.side = side(ticket);
         replace.with(common.withExpiry(expiresAt))
-                .with(OrderField.STATES_SIDE, message.has(FIX44Tags.Side) ? 1 : 0)
-                .with(OrderField.STATES_NO_EXPIRY, time == '1' ? 1 : 0);
+                .withStatesSide(message.has(FIX44Tags.Side))
+                .withStatesNoExpiry(time == '1');
         readAmounts(message, ticket, markets, replace);
     }
 

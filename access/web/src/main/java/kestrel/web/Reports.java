@@ -182,7 +182,7 @@ final class Reports {
                     report.lockedBase,
                     markets.unitSize(markets.pair(report.pair).base()));
         }
-        writeLabel(request.options.label(), out);
+        writeLabel(request.label().toString(), out);
     }
 
     private static void writeDenied(Report report, Markets markets, Json out) {

@@ -45,14 +45,14 @@ final class RequestTerms {
             }
             case MASS_CANCEL -> throw new IllegalArgumentException("a shard's log has a mass cancel as removals");
         }
-        if (request.options.validUntil() != 0) {
-            out.number("valid_until", request.options.validUntil());
+        if (request.validUntil() != 0) {
+            out.number("valid_until", request.validUntil());
         }
-        Reports.writeLabel(request.options.label(), out);
+        Reports.writeLabel(request.label().toString(), out);
     }
 
     private static void writeOrder(Request order, Markets markets, Json out) {
-        RequestOptions options = order.options;
+        RequestOptions options = order.options();
         out.word("type", order.type()).word("tif", order.tif);
         if (order.maxSpend != 0) {
             writeValue("max_spend", order.maxSpend, order.pair, markets, out);

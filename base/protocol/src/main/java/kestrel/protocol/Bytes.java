@@ -40,6 +40,10 @@ public final class Bytes {
         return at + 1;
     }
 
+    public static int varintLength(long value) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+    }
+
     /** For text that is known to be ASCII. Returns the offset after it. */
     @SuppressWarnings("deprecation") // The one way to copy a string's bytes in bulk without allocating.
     public static int putAscii(byte[] bytes, int offset, String text) {

@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  * a field without knowing it.
  */
 public final class Fields {
-    public static final Fields NONE = new Fields(new byte[0]);
+    public static final Fields NONE = new Fields(new byte[0], 0);
 
     /** Room for a quote of 32 levels a side with the longest numbers, and half as much again. */
     public static final int MAX_BYTES = 2048;
@@ -31,11 +31,11 @@ public final class Fields {
         this.blobTags = blobTags;
     }
 
-    private Fields(byte[] bytes) {
+    private Fields(byte[] bytes, int leastTag) {
         this.bytes = bytes;
         long numbers = 0;
         long blobs = 0;
-        int last = -1;
+        int last = leastTag - 1;
         for (Cursor at = new Cursor(); at.next(); last = at.tag) {
             if (at.tag <= last || at.value == 0 || !at.isShortest()) {
                 throw new MalformedException("field " + at.tag + " is out of order, empty or padded");
@@ -80,7 +80,7 @@ public final class Fields {
     }
 
     public boolean hasBytes(Field field) {
-        return new Cursor().find(field.tag(), true);
+        return (blobTags & bit(field.tag())) != 0 && new Cursor().find(field.tag(), true);
     }
 
     public Fields with(Field field, long number) {
@@ -89,8 +89,8 @@ public final class Fields {
                 && tag < Long.SIZE - 1
                 && (numberTags | blobTags) >>> tag == 0
                 && bytes.length < MAX_BYTES / 2) {
-            // Each FIX request has its fields added like this, in their order.
-            byte[] longer = Arrays.copyOf(bytes, bytes.length + 1 + Cursor.lengthOf(number));
+            // Most fields are added in their order.
+            byte[] longer = Arrays.copyOf(bytes, bytes.length + 1 + Bytes.varintLength(number));
             Bytes.putVarint(longer, Bytes.putVarint(longer, bytes.length, 2L * tag), number);
             return new Fields(longer, numberTags | bit(tag), blobTags);
         }
@@ -138,6 +138,17 @@ public final class Fields {
         out.blob(bytes);
     }
 
+    /** In bytes, without the block's length. */
+    int size() {
+        return bytes.length;
+    }
+
+    void writeEntries(Encoder out) {
+        if (bytes.length > 0) {
+            out.raw(bytes, 0, bytes.length);
+        }
+    }
+
     /**
      * Reads a block of a kind whose tags run from zero to below {@code knownTags}. A {@link Decoder#lenient} reader drops any
      * others.
@@ -160,12 +171,23 @@ public final class Fields {
 
     /** Reads a block with any tags, for a caller that judges them itself. */
     public static Fields readAny(Decoder in) {
+        return readEntries(in, readLength(in), 0);
+    }
+
+    static int readLength(Decoder in) {
         int length = in.count();
         if (length > MAX_BYTES) {
             throw new MalformedException("a block of fields is longer than " + MAX_BYTES + " bytes");
+        } else if (length > in.remaining()) {
+            throw new MalformedException("the message ends too early");
         }
+        return length;
+    }
+
+    /** The last so many bytes of a block. */
+    static Fields readEntries(Decoder in, int length, int leastTag) {
         int start = in.skip(length);
-        return length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length));
+        return length == 0 ? NONE : new Fields(Arrays.copyOfRange(in.array(), start, start + length), leastTag);
     }
 
     private Fields put(int tag, Encoder entry) {
@@ -187,7 +209,7 @@ public final class Fields {
         if (entries.size() > MAX_BYTES) {
             throw new IllegalArgumentException("the fields take more than " + MAX_BYTES + " bytes");
         }
-        return entries.isEmpty() ? NONE : new Fields(entries.toArray());
+        return entries.isEmpty() ? NONE : new Fields(entries.toArray(), 0);
     }
 
     @Override
@@ -244,11 +266,8 @@ public final class Fields {
 
         /** Whether the field has just the bytes that this class would write for it. */
         boolean isShortest() {
-            return end - start == lengthOf(2L * tag + 1) + lengthOf(value) + (holdsBytes ? value : 0);
-        }
-
-        private static int lengthOf(long varint) {
-            return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(varint | 1), 7);
+            return end - start
+                    == Bytes.varintLength(2L * tag + 1) + Bytes.varintLength(value) + (holdsBytes ? value : 0);
         }
     }
 }

@@ -22,9 +22,7 @@ public final class Fingerprint {
         hash = mix(mix(mix(hash, request.price), request.quantity), request.target);
         if (request.action == Action.NEW) {
             hash = mix(mix(mix(hash, request.side.ordinal()), request.tif.ordinal()), request.maxSpend);
-            hash = mix(
-                    mix(hash, request.options.expiresAt()),
-                    request.options.selfTrade().ordinal());
+            hash = mix(mix(hash, request.expiresAt()), request.selfTrade().ordinal());
         }
         if (request.action == Action.REPLACE && withTifOfReplace) {
             hash = mix(hash, request.tif.ordinal());
@@ -34,13 +32,13 @@ public final class Fingerprint {
         }
         if (request.isOfLadder()) {
             hash = mix(mix(hash, request.get(OrderField.WINDOW_MILLIS)), request.get(OrderField.BY_VALUE));
-            for (byte next : request.options.fields().bytes(OrderField.LADDER)) {
+            for (byte next : request.fields().bytes(OrderField.LADDER)) {
                 hash = mix(hash, next);
             }
         }
-        String label = request.options.label();
+        Label label = request.label();
         for (int i = 0; i < label.length(); i++) {
-            hash = mix(hash, label.charAt(i));
+            hash = mix(hash, label.bytes()[i]);
         }
         return hash;
     }
@@ -59,12 +57,11 @@ public final class Fingerprint {
                 halves.i32((int) of(copy));
             }
         }
-        request.setOptions(request.options.withFields(
-                request.options.fields().with(OrderField.EARLIER_FINGERPRINTS, halves.toArray())));
+        request.withFields(request.fields().with(OrderField.EARLIER_FINGERPRINTS, halves.toArray()));
     }
 
     public static boolean isAmongEarlier(int half, Request request) {
-        Decoder halves = Decoder.of(request.options.fields().bytes(OrderField.EARLIER_FINGERPRINTS));
+        Decoder halves = Decoder.of(request.fields().bytes(OrderField.EARLIER_FINGERPRINTS));
         while (halves.remaining() >= Integer.BYTES) {
             if (halves.i32() == half) {
                 return true;

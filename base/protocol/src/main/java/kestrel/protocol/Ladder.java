@@ -38,7 +38,7 @@ public final class Ladder {
      * @throws MalformedException if a client has sent other bytes than a ladder's
      */
     public static Ladder of(Request quote) {
-        Decoder in = Decoder.of(quote.options.fields().bytes(OrderField.LADDER));
+        Decoder in = Decoder.of(quote.fields().bytes(OrderField.LADDER));
         if (!in.hasRemaining()) {
             return EMPTY;
         } else if (in.remaining() > MAX_BYTES) {

@@ -6,32 +6,10 @@ import java.util.stream.Stream;
 
 /**
  * What a request may carry in its {@link Fields}. A constant here is all that it takes for a field to pass from a client through
- * the gateway, funds' log and the shard's log into the reports, and to be refused while its release is not active. Ordinals are
- * the tags, so new ones go last.
+ * the gateway, funds' log and the shard's log into the reports, and to be refused while its release is not active. The tags
+ * follow the ordinals, so new ones go last.
  */
 public enum OrderField implements Field {
-    /**
-     * On a FIX request marked once: its {@code MsgSeqNum}, plus a multiple of 2^32 that each reset draws anew.
-     * With it, {@link Request#firstSentMicros} is by
-     * the venue's clock, and never too late.
-     */
-    SEQUENCE(Part.IDENTITY, Rulebook.V0_6),
-    /**
-     * On a FIX request marked once: a negative 32-bit number that only the copies of one message share. Funds keeps it in the
-     * receipt, which so tells a copy from another message with the same id and terms.
-     */
-    ORIGIN(Part.IDENTITY, Rulebook.V0_6),
-    /**
-     * On a FIX request marked once, whose {@link Request#order} is the hash of a text: a second hash of that text, in 32 bits.
-     * Funds keeps an order's, and rejects a cancel or replace that has another.
-     */
-    NAME_CHECK(Part.IDENTITY, Rulebook.V0_6),
-    /** On a FIX replace: funds rejects it unless {@link Request#side} is its target's. */
-    STATES_SIDE(Part.IDENTITY, Rulebook.V0_6),
-    /** On a FIX cancel or replace: the text by which it named its target, unless that is the target's id. Its reject repeats that. */
-    TARGET_NAME(Part.TERMS, Rulebook.V0_6, true),
-    /** On a FIX replace: funds rejects it if its target has an expiry time. */
-    STATES_NO_EXPIRY(Part.IDENTITY, Rulebook.V0_6),
     /** On a quote: its {@link Ladder}. A pull has none. */
     LADDER(Part.TERMS, Rulebook.V0_6, true),
     /** On a quote whose client order id is not its number. */
@@ -70,7 +48,7 @@ public enum OrderField implements Field {
     public enum Part {
         /** What the client asks for, such as a stop price. It is logged and reported. */
         TERMS,
-        /** What tells a request from its retries, and names its target. It ends at funds. */
+        /** What tells a request from its retries. It ends at funds. */
         IDENTITY,
         /** What funds adds as it accepts the request, such as a fee class. It is logged and reported, and no client may send it. */
         DECISION
@@ -104,7 +82,7 @@ public enum OrderField implements Field {
 
     @Override
     public int tag() {
-        return ordinal();
+        return OptionValues.FIX_TAGS + ordinal();
     }
 
     /** Whether a client may send all of these fields, each in the form that it has. */
@@ -138,10 +116,12 @@ public enum OrderField implements Field {
     static Fields logged(Fields all) {
         return all.isWithin(OF_IDENTITY, OF_IDENTITY)
                 ? Fields.NONE
-                : all.keep(tag -> ALL.get(tag).part != Part.IDENTITY);
+                : all.keep(tag ->
+                        tag < OptionValues.FIX_TAGS || ALL.get(tag - OptionValues.FIX_TAGS).part != Part.IDENTITY);
     }
 
-    static Fields readLogged(Decoder in) {
-        return Fields.read(in, "an order", ALL.size());
+    /** See {@link Fields#read}. */
+    static Fields known(Fields logged, Decoder in) {
+        return logged.isEmpty() ? logged : logged.known(in, "an order", OptionValues.FIX_TAGS + ALL.size());
     }
 }

@@ -7,7 +7,7 @@ package kestrel.protocol;
  * @param price in ticks; zero for a market order
  * @param total in lots, including what has filled
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
- *     {@linkplain RequestOptions#isTracked tracked} and had a fill under a release before 0.6.0
+ *     {@linkplain Request#isTracked tracked} and had a fill under a release before 0.6.0
  * @param stopPrice in ticks, of a stop that has yet to enter its book; otherwise zero. Such an order has no fills, so it is written in
  *     place of their value
  */
@@ -28,7 +28,12 @@ public record OrderState(String label, long price, long total, long filled, long
     /** Of an order that has had no event. */
     public static OrderState ofNew(Request order) {
         return new OrderState(
-                order.options.label(), order.price, order.quantity, 0, 0, order.isTriggered() ? 0 : order.stopPrice());
+                order.label().toString(),
+                order.price,
+                order.quantity,
+                0,
+                0,
+                order.isTriggered() ? 0 : order.stopPrice());
     }
 
     public boolean waits() {

@@ -12,7 +12,7 @@ public final class OrderStates {
     private String lastLabel = "";
 
     /** Takes any states that come next, and returns the first byte of the record that they belong to. */
-    public int readUpToRecord(Decoder in, Request cause) {
+    public int readUpToRecord(Decoder in) {
         if (requester != null || maker != null) {
             requester = null;
             maker = null;
@@ -20,20 +20,17 @@ public final class OrderStates {
         int firstByte = in.u8();
         while (firstByte == OrderState.OF_REQUESTER || firstByte == OrderState.OF_MAKER) {
             if (firstByte == OrderState.OF_MAKER) {
-                maker = read(in, cause.options.label());
+                maker = read(in);
             } else {
-                requester = read(in, cause.options.label());
+                requester = read(in);
             }
             firstByte = in.u8();
         }
         return firstByte;
     }
 
-    /** A label is mostly the request's or the last state's, and need not be made again. */
-    private OrderState read(Decoder in, String causeLabel) {
-        if (in.skipsText(causeLabel)) {
-            return OrderState.readAfter(causeLabel, in);
-        }
+    /** A label is mostly the last state's, and need not be made again. */
+    private OrderState read(Decoder in) {
         lastLabel = in.skipsText(lastLabel) ? lastLabel : RequestOptions.readLabel(in);
         return OrderState.readAfter(lastLabel, in);
     }

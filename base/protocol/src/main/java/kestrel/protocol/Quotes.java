@@ -80,8 +80,7 @@ public final class Quotes {
     }
 
     public static Request withLadder(Request quote, Ladder ladder) {
-        return quote.setOptions(
-                quote.options.withFields(quote.options.fields().with(OrderField.LADDER, ladder.toBytes())));
+        return quote.withFields(quote.fields().with(OrderField.LADDER, ladder.toBytes()));
     }
 
     /** Funds' verdict on a quote that is not the newest. It then changes nothing. */
@@ -101,7 +100,7 @@ public final class Quotes {
     }
 
     static boolean placesLevels(Request quote) {
-        return quote.options.fields().hasBytes(OrderField.LADDER) && verdict(quote) == null;
+        return quote.fields().hasBytes(OrderField.LADDER) && verdict(quote) == null;
     }
 
     private static Request endAs(Request quote, Outcome outcome) {

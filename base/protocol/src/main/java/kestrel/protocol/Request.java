@@ -5,6 +5,11 @@ public final class Request {
     /** As the pair of a mass cancel, or of a question about open orders. */
     public static final int ALL_PAIRS = -1;
 
+    private static final SelfTrade[] SELF_TRADES = SelfTrade.values();
+
+    /** Never written. */
+    private static final OptionValues NO_VALUES = new OptionValues();
+
     public Action action = Action.NEW;
     public long account;
     public long clientOrderId;
@@ -32,8 +37,6 @@ public final class Request {
     /** Set by funds: the units of the paid asset that this request added to the account's locks. A quote has its bids' here. */
     public long locked;
 
-    public RequestOptions options = RequestOptions.NONE;
-
     /**
      * Only for {@link Action#REMOVE}. One that a mass cancel caused has that request's id, session and number, and as its
      * quantity the number of removals that the request caused.
@@ -60,6 +63,11 @@ public final class Request {
 
     /** Set by funds on a cancel beyond its key's rate, which gets in only as its order's last. It is neither sent nor logged. */
     public boolean pastRate;
+
+    /** Which options it has: see {@link OptionValues}. */
+    int flags;
+
+    private OptionValues values = NO_VALUES;
 
     public Request limit(long account, long id, int pair, Side side, TimeInForce tif, long price, long quantity) {
         reset(Action.NEW, account, id, pair);
@@ -145,39 +153,205 @@ public final class Request {
     /** Call it after the method that sets the terms, which clears the options. The terms that are among the fields stay. */
     public Request with(RequestOptions wanted) {
         long stopPrice = stopPrice();
-        setOptions(isOfLadder() && wanted.fields().isEmpty() ? wanted.withFields(options.fields()) : wanted);
+        withFields(isOfLadder() && wanted.fields().isEmpty() ? fields() : wanted.fields());
+        mark(OptionValues.ONCE, wanted.once()).withLabel(wanted.label()).withSelfTrade(wanted.selfTrade());
+        withValidUntil(wanted.validUntil()).withExpiry(wanted.expiresAt());
         return stopPrice == 0 ? this : withStop(stopPrice);
     }
 
-    /** Exactly these, fields included. */
-    public Request setOptions(RequestOptions wanted) {
-        // Storing a reference costs the collector's barrier, which plain requests are spared.
-        if (!isSame(options, wanted)) {
-            options = wanted;
+    /** Makes an object of them. The methods below read and set each without allocating, and {@link RequestOptions} explains them. */
+    public RequestOptions options() {
+        return new RequestOptions(once(), label().toString(), validUntil(), expiresAt(), selfTrade(), fields());
+    }
+
+    /** Whether it has no option at all. */
+    public boolean isPlain() {
+        return flags == 0;
+    }
+
+    /** Whether its options, if it has any, only say which request it is, and which order it means. */
+    public boolean isOnlyNamed() {
+        return !has(~(OptionValues.ONCE | OptionValues.LABEL | OptionValues.OF_FIX));
+    }
+
+    /** Whether such an order has an {@link OrderState} in its reports, and its fills kept by funds. */
+    public boolean isTracked() {
+        return has(OptionValues.ONCE | OptionValues.LABEL);
+    }
+
+    public boolean once() {
+        return has(OptionValues.ONCE);
+    }
+
+    public Request withOnce() {
+        return mark(OptionValues.ONCE, true);
+    }
+
+    public Label label() {
+        return has(OptionValues.LABEL) ? values.label : Label.EMPTY;
+    }
+
+    /** It throws unless {@link RequestOptions#isLabel}. */
+    public Request withLabel(String text) {
+        if (!text.isEmpty()) {
+            ownValues().label.set(RequestOptions.checked(text));
+        }
+        return mark(OptionValues.LABEL, !text.isEmpty());
+    }
+
+    /** Likewise, from bytes. */
+    public Request withLabel(byte[] text, int start, int length) {
+        if (!Label.isValid(text, start, length)) {
+            throw RequestOptions.badLabel();
+        }
+        values(OptionValues.LABEL, length != 0).label.set(text, start, length);
+        return this;
+    }
+
+    public Request withLabel(Label other) {
+        values(OptionValues.LABEL, !other.isEmpty()).label.set(other);
+        return this;
+    }
+
+    public long validUntil() {
+        return has(OptionValues.VALID_UNTIL) ? values.validUntil : 0;
+    }
+
+    public Request withValidUntil(long epochMicros) {
+        if (epochMicros != 0) {
+            ownValues().validUntil = epochMicros;
+        }
+        return mark(OptionValues.VALID_UNTIL, epochMicros != 0);
+    }
+
+    public long expiresAt() {
+        return has(OptionValues.EXPIRES_AT) ? values.expiresAt : 0;
+    }
+
+    public Request withExpiry(long epochMicros) {
+        if (epochMicros != 0) {
+            ownValues().expiresAt = epochMicros;
+        }
+        return mark(OptionValues.EXPIRES_AT, epochMicros != 0);
+    }
+
+    public SelfTrade selfTrade() {
+        return SELF_TRADES[flags & OptionValues.SELF_TRADE];
+    }
+
+    public Request withSelfTrade(SelfTrade choice) {
+        flags = (flags & ~OptionValues.SELF_TRADE) | choice.ordinal();
+        return this;
+    }
+
+    /** Every {@link OrderField}. */
+    public Fields fields() {
+        return has(OptionValues.FIELDS) ? values.fields : Fields.NONE;
+    }
+
+    public Request withFields(Fields all) {
+        if (!all.isEmpty() || has(OptionValues.FIELDS)) {
+            values(OptionValues.FIELDS, !all.isEmpty()).fields = all;
         }
         return this;
     }
 
-    /** As {@link #with(RequestOptions)}, for one field. Zero takes it away. */
-    public Request with(OrderField field, long value) {
-        return value == get(field)
-                ? this
-                : setOptions(options.withFields(options.fields().with(field, value)));
-    }
-
     /** Zero if the request lacks the field. */
     public long get(OrderField field) {
-        return options.fields().isEmpty() ? 0 : options.fields().number(field);
+        return has(OptionValues.FIELDS) ? values.fields.number(field) : 0;
     }
 
-    /** A quick test for the usual request. Options that are merely equal to none take the slower path to the same end. */
-    public boolean isPlain() {
-        return isSame(options, RequestOptions.NONE);
+    /** Zero takes the field away. */
+    public Request with(OrderField field, long value) {
+        return value == get(field) ? this : withFields(fields().with(field, value));
+    }
+
+    // The next six are for FIX requests, which are marked once. Only the target's name goes beyond funds.
+
+    /**
+     * Its {@code MsgSeqNum}, plus a multiple of 2^32 that each reset draws anew. With it, {@link #firstSentMicros} is by the venue's
+     * clock, and never too late.
+     */
+    public long sequence() {
+        return has(OptionValues.SEQUENCE) ? values.sequence : 0;
+    }
+
+    public Request withSequence(long value) {
+        if (value != 0) {
+            ownValues().sequence = value;
+        }
+        return mark(OptionValues.SEQUENCE, value != 0);
+    }
+
+    /**
+     * A negative number that only the retries of one message share. Funds keeps it in the receipt, which so tells a retry from
+     * another message with the same id and terms.
+     */
+    public int origin() {
+        return has(OptionValues.ORIGIN) ? values.origin : 0;
+    }
+
+    public Request withOrigin(int value) {
+        if (value != 0) {
+            ownValues().origin = value;
+        }
+        return mark(OptionValues.ORIGIN, value != 0);
+    }
+
+    /**
+     * If its {@link #order} is the hash of a text, a second hash of that text. Funds keeps an order's, and rejects a cancel or replace
+     * that has another.
+     */
+    public int nameCheck() {
+        return has(OptionValues.NAME_CHECK) ? values.nameCheck : 0;
+    }
+
+    public Request withNameCheck(int value) {
+        if (value != 0) {
+            ownValues().nameCheck = value;
+        }
+        return mark(OptionValues.NAME_CHECK, value != 0);
+    }
+
+    /** The text by which a cancel or replace named its target, unless that is the target's id. Its reject repeats that. */
+    public Label targetName() {
+        return has(OptionValues.TARGET_NAME) ? values.targetName : Label.EMPTY;
+    }
+
+    public Request withTargetName(String text) {
+        values(OptionValues.TARGET_NAME, !text.isEmpty()).targetName.set(RequestOptions.checked(text));
+        return this;
+    }
+
+    public Request withTargetName(byte[] text, int start, int length) {
+        if (length > RequestOptions.MAX_LABEL_CHARS) {
+            throw RequestOptions.badLabel();
+        }
+        values(OptionValues.TARGET_NAME, length != 0).targetName.set(text, start, length);
+        return this;
+    }
+
+    /** Whether funds rejects this replace unless {@link #side} is its target's. */
+    public boolean statesSide() {
+        return has(OptionValues.STATES_SIDE);
+    }
+
+    public Request withStatesSide(boolean states) {
+        return mark(OptionValues.STATES_SIDE, states);
+    }
+
+    /** Whether funds rejects this replace if its target has an expiry time. */
+    public boolean statesNoExpiry() {
+        return has(OptionValues.STATES_NO_EXPIRY);
+    }
+
+    public Request withStatesNoExpiry(boolean states) {
+        return mark(OptionValues.STATES_NO_EXPIRY, states);
     }
 
     /** In ticks, or zero. */
     public long stopPrice() {
-        return isPlain() ? 0 : get(OrderField.STOP_PRICE);
+        return get(OrderField.STOP_PRICE);
     }
 
     /** Whether it is a stop, or a replace that gives a stop price. */
@@ -187,7 +361,7 @@ public final class Request {
 
     /** Whether it is a stop that enters its book. It was accepted earlier. */
     public boolean isTriggered() {
-        return !isPlain() && get(OrderField.TRIGGERED) != 0;
+        return get(OrderField.TRIGGERED) != 0;
     }
 
     public OrderType type() {
@@ -226,12 +400,12 @@ public final class Request {
 
     /** Whether it only asks for the answer to an earlier sending. See {@link #resent}. */
     public boolean isRetry() {
-        return resent && options.once() && action != Action.CANCEL;
+        return resent && once() && action != Action.CANCEL;
     }
 
     /** Whether a FIX session has sent this order or replace again, to be decided in its turn if it has not been. */
     public boolean isResentInSession() {
-        return firstSentMicros != 0 && !cancels() && get(OrderField.SEQUENCE) != 0;
+        return firstSentMicros != 0 && !cancels() && sequence() != 0;
     }
 
     /** Whether a shard made it up, so that it answers nothing that funds sent. */
@@ -281,12 +455,33 @@ public final class Request {
         resent = other.resent;
         pastRate = other.pastRate;
         firstSentMicros = other.firstSentMicros;
-        return setOptions(other.options);
+        flags = other.flags;
+        if (has(OptionValues.WITH_VALUES)) {
+            ownValues().copyFrom(other.values, flags);
+        }
+        return this;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Only ever a shortcut.
-    private static boolean isSame(RequestOptions one, RequestOptions other) {
-        return one == other;
+    boolean has(int anyFlag) {
+        return (flags & anyFlag) != 0;
+    }
+
+    /** Sets or clears the flag, and returns where its value goes. */
+    OptionValues values(int flag, boolean isSet) {
+        mark(flag, isSet);
+        return ownValues();
+    }
+
+    private OptionValues ownValues() {
+        if (values == NO_VALUES) {
+            values = new OptionValues();
+        }
+        return values;
+    }
+
+    private Request mark(int flag, boolean isSet) {
+        flags = isSet ? flags | flag : flags & ~flag;
+        return this;
     }
 
     private void reset(Action newAction, long newAccount, long id, int newPair) {
@@ -307,7 +502,7 @@ public final class Request {
         expiresByTimer = false;
         resent = false;
         firstSentMicros = 0;
-        setOptions(RequestOptions.NONE);
+        flags = 0;
     }
 
     @Override

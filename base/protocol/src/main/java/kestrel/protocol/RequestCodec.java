@@ -30,7 +30,7 @@ public final class RequestCodec {
     static final int NEXT_NUMBER = 1 << 7;
 
     private static final Removal[] REMOVALS = Removal.values();
-    private static final long MASS_CANCEL = 1 << RequestOptions.FLAG_BITS;
+    private static final long MASS_CANCEL = 1 << OptionValues.OWN_FLAG_BITS;
     private static final long REMOVE = MASS_CANCEL << 1;
     private static final long EXPIRES_BY_TIMER = MASS_CANCEL << 2;
     private static final long RESENT = MASS_CANCEL << 3;
@@ -149,7 +149,7 @@ public final class RequestCodec {
         request.maxSpend = priced && request.market ? in.varint() : 0;
         request.locked = priced && accepted ? in.varint() : 0;
         if (pairAndFlags >>> Integer.SIZE == 0) {
-            request.setOptions(RequestOptions.NONE);
+            request.flags = 0;
         } else {
             readUnusual(pairAndFlags >>> Integer.SIZE, in, request);
         }
@@ -157,32 +157,40 @@ public final class RequestCodec {
     }
 
     private long flagsOf(Request request, Fields fields) {
-        return request.options.flags()
+        return (request.flags & OptionValues.OWN_FLAGS)
                 | (request.action == Action.MASS_CANCEL ? MASS_CANCEL : 0)
                 | (request.action == Action.REMOVE ? REMOVE : 0)
                 | (request.action == Action.QUOTE ? QUOTE : 0)
                 | (request.action == Action.PROTECT ? PROTECT : 0)
-                | (accepted && request.expiresByTimer && request.options.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
+                | (accepted && request.expiresByTimer && request.expiresAt() != 0 ? EXPIRES_BY_TIMER : 0)
                 | (mayBeCopy(request) && request.resent ? RESENT : 0)
                 | (isDated(request) ? FIRST_SENT : 0)
-                | (fields.isEmpty() ? 0 : FIELDS);
+                | (hasBlock(request, fields) ? FIELDS : 0);
     }
 
     private boolean mayBeCopy(Request request) {
-        return !accepted && request.options.once() && request.action != Action.CANCEL;
+        return !accepted && request.once() && request.action != Action.CANCEL;
     }
 
     private boolean isDated(Request request) {
         return mayBeCopy(request) && request.firstSentMicros != 0;
     }
 
+    private boolean hasBlock(Request request, Fields fields) {
+        return fixFlagsOf(request) != 0 || !fields.isEmpty();
+    }
+
+    private int fixFlagsOf(Request request) {
+        return request.flags & (accepted ? OptionValues.TARGET_NAME : OptionValues.OF_FIX);
+    }
+
     private Fields fieldsOf(Request request) {
-        Fields all = request.options.fields();
+        Fields all = request.fields();
         return accepted && !all.isEmpty() ? OrderField.logged(all) : all;
     }
 
     private void writeUnusual(Request request, Fields fields, Encoder out) {
-        request.options.write(out);
+        OptionValues.writeOwn(request, out);
         if (isDated(request)) {
             out.varint(request.firstSentMicros);
         }
@@ -193,14 +201,14 @@ public final class RequestCodec {
         } else if (request.action == Action.QUOTE && accepted) {
             out.varint(request.locked);
         }
-        if (!fields.isEmpty()) {
-            fields.write(out);
+        if (hasBlock(request, fields)) {
+            OptionValues.writeBlock(request, fixFlagsOf(request), fields, out);
         }
     }
 
     private void readUnusual(long flags, Decoder in, Request request) {
         int optionFlags = (int) (flags & (MASS_CANCEL - 1));
-        request.setOptions(optionFlags == 0 ? RequestOptions.NONE : RequestOptions.read(optionFlags, in));
+        OptionValues.readOwn(optionFlags, in, request);
         request.resent = !accepted && (flags & RESENT) != 0;
         request.firstSentMicros = !accepted && (flags & FIRST_SENT) != 0 ? in.varint() : 0;
         long kind = (flags - optionFlags) & ~(accepted ? FIELDS : FIELDS | RESENT | FIRST_SENT);
@@ -210,7 +218,8 @@ public final class RequestCodec {
         }
         if ((flags & FIELDS) != 0) {
             // What a client sends is judged by funds, which can reject the one request and keep the connection.
-            request.setOptions(request.options.withFields(accepted ? OrderField.readLogged(in) : Fields.readAny(in)));
+            Fields rest = OptionValues.readBlock(in, request);
+            request.withFields(accepted ? OrderField.known(rest, in) : rest);
         }
     }
 

@@ -117,18 +117,18 @@ public final class ResultReader {
      * sets {@link #request} to its later order, as if that had just been placed.
      */
     public LaneRecord next() {
-        int firstByte = states.readUpToRecord(in, request);
+        int firstByte = states.readUpToRecord(in);
         visitedInVain = 0;
         if (firstByte == ResultWriter.VISITED) {
             visitedInVain = in.count();
-            firstByte = states.readUpToRecord(in, request);
+            firstByte = states.readUpToRecord(in);
         }
         if (detail != null) {
             detail = null;
         }
         if (firstByte == ResultWriter.DETAIL) {
             detail = in.code(DETAILS);
-            firstByte = states.readUpToRecord(in, request);
+            firstByte = states.readUpToRecord(in);
         }
         LaneRecord kind = LaneRecord.read(firstByte, in);
         switch (kind) {

@@ -86,29 +86,27 @@ public final class TermsCheck {
 
     /** Only an order that can stay open has an expiry time, and a replace changes neither that nor the self-trade choice. FIX engines repeat the time, so funds compares a FIX replace's. */
     public static @Nullable Reason faultInOptions(Request request) {
-        RequestOptions options = request.options;
         if (request.action == Action.CANCEL) {
             return null;
         }
         boolean mayHaveExpiry = request.action == Action.NEW
                 ? request.mayStayOpen()
-                : request.action == Action.REPLACE && request.get(OrderField.SEQUENCE) != 0;
-        if (options.validUntil() < 0 || options.expiresAt() < 0 || (options.expiresAt() != 0 && !mayHaveExpiry)) {
+                : request.action == Action.REPLACE && request.sequence() != 0;
+        if (request.validUntil() < 0 || request.expiresAt() < 0 || (request.expiresAt() != 0 && !mayHaveExpiry)) {
             return Reason.BAD_TIME;
         }
         return (request.action == Action.REPLACE || request.isOfLadder())
-                        && options.selfTrade() != SelfTrade.CANCEL_TAKER
+                        && request.selfTrade() != SelfTrade.CANCEL_TAKER
                 ? Reason.BAD_TIF
                 : null;
     }
 
     /** Unlike the other verdicts, these can change with an upgrade. */
     public static @Nullable Reason faultInFields(Request request, Rulebook active) {
-        Fields fields = request.options.fields();
+        Fields fields = request.fields();
         if (fields.isEmpty()) {
             return null;
-        } else if (!OrderField.areSupported(fields, request.action)
-                || fields.bytes(OrderField.TARGET_NAME).length > RequestOptions.MAX_LABEL_CHARS) {
+        } else if (!OrderField.areSupported(fields, request.action)) {
             return Reason.UNSUPPORTED;
         }
         return OrderField.areActive(fields, active) ? null : Reason.NOT_ACTIVE;

@@ -28,7 +28,7 @@ public final class UnlistedPair {
         if (request.isStop()) {
             // No other field counts in its fingerprint, and a block that a client has filled could not take the longer
             // number.
-            request.setOptions(request.options.withFields(Fields.NONE)).withStop(0);
+            request.withFields(Fields.NONE).withStop(0);
         }
         return request.action != Action.QUOTE ? request : Quotes.withLadder(request, Ladder.EMPTY);
     }

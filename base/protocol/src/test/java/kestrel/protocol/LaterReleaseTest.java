@@ -121,7 +121,7 @@ class LaterReleaseTest {
         Encoder plain = new Encoder();
         new SliceWriter(plain).request(order);
         Encoder identified = new Encoder();
-        new SliceWriter(identified).request(order.with(OrderField.SEQUENCE, 4).with(OrderField.ORIGIN, 5));
+        new SliceWriter(identified).request(order.withSequence(4).withOrigin(5));
 
         assertThat(identified.toArray()).isEqualTo(plain.toArray());
     }

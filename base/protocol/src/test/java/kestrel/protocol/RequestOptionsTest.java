@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 
 class RequestOptionsTest {
@@ -31,10 +33,10 @@ class RequestOptionsTest {
         Request copy = order().with(ALL);
         copy.resent = true;
         copy.firstSentMicros = 1234;
-        copy.with(OrderField.SEQUENCE, 56);
-        copy.with(OrderField.ORIGIN, -78);
-        copy.with(OrderField.NAME_CHECK, 9);
-        copy.with(OrderField.STATES_SIDE, 1);
+        copy.withSequence(56);
+        copy.withOrigin(-78);
+        copy.withNameCheck(9);
+        copy.withStatesSide(true).withStatesNoExpiry(true).withTargetName("ORD-1");
         survive(RequestCodec.forSent(), copy, order().with(ALL));
     }
 
@@ -63,6 +65,48 @@ class RequestOptionsTest {
         }
     }
 
+    @Example
+    void aShorterLabelLeavesNothingOfALongerOne() {
+        Request request = order().with(ALL).withLabel("abcdefghi");
+
+        assertThat(request.label().words()).isEqualTo(2);
+        assertThat(IntStream.range(1, Label.MAX_WORDS).mapToLong(request.label()::word))
+                .containsExactly((long) 'i', 0L, 0L, 0L, 0L);
+        assertThat(request.cancel(7, 12, 3, 9).label().word(0)).isZero();
+    }
+
+    /** A gateway must refuse every block that a funds leader of 0.6.0 could not read. */
+    @Example
+    void aBlockIsMalformedExactlyIfTheGeneralReaderSaysSo() {
+        Request full =
+                order().withSequence(1L << 40).withOrigin(-7).withNameCheck(9).withStatesSide(true);
+        full.withTargetName("ORD-1").withStatesNoExpiry(true).withStop(4);
+        Encoder out = new Encoder();
+        OptionValues.writeBlock(full, full.flags, full.fields(), out);
+        Random random = new Random(1);
+        int malformed = 0;
+        for (int i = 0; i < 20_000; i++) {
+            byte[] block = out.toArray();
+            for (int changes = random.nextInt(3); changes >= 0; changes--) {
+                block[random.nextInt(block.length)] = (byte) random.nextInt(random.nextBoolean() ? 14 : 256);
+            }
+            boolean isMalformed = fails(() -> Fields.readAny(Decoder.of(block)));
+            assertThat(fails(() -> OptionValues.readBlock(Decoder.of(block), order())))
+                    .isEqualTo(isMalformed);
+            malformed += isMalformed ? 1 : 0;
+        }
+        assertThat(malformed).isBetween(1000, 19_000);
+    }
+
+    private static boolean fails(Runnable read) {
+        try {
+            read.run();
+            return false;
+        } catch (MalformedException _) {
+            return true;
+        }
+    }
+
     private static Request order() {
         Request order = new Request().limit(7, 9, 3, Side.BUY, TimeInForce.GTC, 100, 5);
         order.number = 1;
@@ -75,9 +119,20 @@ class RequestOptionsTest {
         Request read = new Request();
         for (Request request : requests) {
             codec.read(in.u8(), in, read);
-            assertThat(read).usingRecursiveComparison().isEqualTo(request);
+            // The values of options that a reused request no longer has stay behind.
+            assertThat(read).usingRecursiveComparison().ignoringFields("values").isEqualTo(request);
+            assertThat(valuesOf(new Request().copyFrom(read))).isEqualTo(valuesOf(request));
         }
         assertThat(in.hasRemaining()).isFalse();
+    }
+
+    private static List<Object> valuesOf(Request request) {
+        return List.of(
+                request.options(),
+                request.sequence(),
+                request.origin(),
+                request.nameCheck(),
+                request.targetName().toString());
     }
 
     private static byte[] bytes(RequestCodec codec, Request... requests) {

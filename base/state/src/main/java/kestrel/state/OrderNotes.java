@@ -1,8 +1,7 @@
 package kestrel.state;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import kestrel.protocol.Bytes;
+import kestrel.protocol.Label;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -15,7 +14,7 @@ public final class OrderNotes {
     /** The first of the words that hold the label's characters, and then zeros. */
     private static final int LABEL = 2;
 
-    private static final int FIELDS = LABEL + RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
+    private static final int FIELDS = LABEL + Label.MAX_WORDS;
 
     public static final int BYTES = RecordTable.bytesPerRecord(FIELDS);
 
@@ -45,29 +44,29 @@ public final class OrderNotes {
 
     public int add(Request order) {
         int note = notes.insert(order.account, order.clientOrderId);
-        notes.set(note, EXPIRES_AT, order.options.expiresAt());
-        if (!order.options.label().isEmpty()) {
-            setLabel(note, order.options.label());
+        notes.set(note, EXPIRES_AT, order.expiresAt());
+        if (!order.label().isEmpty()) {
+            setLabel(note, order.label());
         }
         return note;
     }
 
     /** A note that has only a label. */
-    public void addLabel(long account, long clientOrderId, String label) {
-        setLabel(notes.insert(account, clientOrderId), label);
+    public void addLabel(long account, long clientOrderId, OrderNotes from, int note) {
+        int added = notes.insert(account, clientOrderId);
+        for (int field = LABEL; field < FIELDS; field++) {
+            notes.set(added, field, from.notes.get(note, field));
+        }
     }
 
     public void remove(int note) {
         notes.remove(note);
     }
 
-    public void setLabel(int note, String label) {
-        Arrays.fill(text, (byte) 0);
-        for (int i = 0; i < label.length(); i++) {
-            text[i] = (byte) label.charAt(i);
-        }
-        for (int field = LABEL; field < FIELDS; field++) {
-            notes.set(note, field, Bytes.getLong(text, (field - LABEL) * Long.BYTES));
+    public void setLabel(int note, Label label) {
+        long row = notes.edit(note);
+        for (int word = 0; word < Label.MAX_WORDS; word++) {
+            RecordTable.setField(row, LABEL + word, label.word(word));
         }
     }
 
@@ -95,13 +94,11 @@ public final class OrderNotes {
         if (notes.get(note, LABEL) == 0) {
             return "";
         }
-        for (int field = LABEL; field < FIELDS; field++) {
-            Bytes.putLong(text, (field - LABEL) * Long.BYTES, notes.get(note, field));
-        }
         int length = 0;
-        while (length < text.length && text[length] != 0) {
-            length++;
+        long row = notes.read(note);
+        for (int field = LABEL; field < FIELDS && RecordTable.field(row, field) != 0; field++) {
+            length = Label.putWord(RecordTable.field(row, field), text, length);
         }
-        return new String(text, 0, length, StandardCharsets.US_ASCII);
+        return Bytes.getAscii(text, 0, length);
     }
 }

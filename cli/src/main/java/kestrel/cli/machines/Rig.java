@@ -14,7 +14,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Placement;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -129,20 +128,18 @@ public final class Rig implements IntFunction<long[]>, Supplier<String> {
 
     private static Request asFix(Request request, String clOrdId) {
         return request.with(RequestOptions.NONE.withOnce().withLabel(clOrdId))
-                .with(OrderField.ORIGIN, (1L << 31) + request.number)
-                .with(OrderField.SEQUENCE, request.action == Action.REPLACE ? request.number : 0);
+                .withOrigin(Integer.MIN_VALUE + (int) request.number)
+                .withSequence(request.action == Action.REPLACE ? request.number : 0);
     }
 
     private static Request asFixWithTextIds(Request request) {
         String clOrdId = textOf(request.clientOrderId);
         String order = textOf(request.order());
         request.clientOrderId = TextIds.narrow(TextIds.hash(clOrdId));
-        asFix(request, clOrdId).with(OrderField.NAME_CHECK, Integer.toUnsignedLong(TextIds.checkOf(order)));
+        asFix(request, clOrdId).withNameCheck(TextIds.checkOf(order));
         if (request.action != Action.NEW) {
             request.target = TextIds.narrow(TextIds.hash(order));
-            request.with(request.options.withFields(request.options
-                    .fields()
-                    .with(OrderField.TARGET_NAME, order.getBytes(java.nio.charset.StandardCharsets.US_ASCII))));
+            request.withTargetName(order);
         }
         return request;
     }

@@ -167,7 +167,7 @@ public final class HistoryRows implements OrderHistory.Listener {
     }
 
     private void endWithOptions(Pair pair, Request request) {
-        RequestOptions options = request.options;
+        RequestOptions options = request.options();
         out.empty();
         columns.price(pair.id(), request.stopPrice()).empty();
         var _ = request.maxSpend == 0 ? out.empty() : columns.amount(pair.quote(), request.maxSpend);

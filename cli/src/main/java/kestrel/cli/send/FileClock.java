@@ -33,7 +33,7 @@ record FileClock(long startNanos, long startMicros, double speed) {
      * row's sending as it is after the row's time in the file.
      */
     RequestOptions onWallClock(OrderRow row, long intendedWallMicros) {
-        RequestOptions options = row.request.options;
+        RequestOptions options = row.request.options();
         return options.withExpiry(wallMicros(options.expiresAt(), row, intendedWallMicros))
                 .withValidUntil(wallMicros(options.validUntil(), row, intendedWallMicros));
     }

@@ -42,8 +42,8 @@ import kestrel.funds.splits.Inheritance;
 import kestrel.funds.splits.StrayOrders;
 import kestrel.funds.transfers.TransferBatches;
 import kestrel.protocol.Action;
+import kestrel.protocol.Label;
 import kestrel.protocol.Listing;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
@@ -452,18 +452,17 @@ public final class FundsState {
 
     /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
     public boolean isMisnamed(Request request) {
-        if ((int) request.get(OrderField.NAME_CHECK) == 0 || !request.options.once()) {
+        if (request.nameCheck() == 0 || !request.once()) {
             return false;
         }
         int check = receipts.nameCheckOf(request.account, request.target);
         if (check != 0) {
-            return check != (int) request.get(OrderField.NAME_CHECK);
+            return check != request.nameCheck();
         }
         // An order of an earlier release has no check, but its label is its first name until it is replaced.
         int order = orders.find(request.account, request.target);
         return order != NONE
-                && TextIds.onlySharesHash(
-                        describe(order).state().label(), request.target, (int) request.get(OrderField.NAME_CHECK));
+                && TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck());
     }
 
     /** Whether the order has just had its first fill, of these lots, and may have more. */
@@ -498,7 +497,7 @@ public final class FundsState {
         }
     }
 
-    public void rename(int order, String label) {
+    public void rename(int order, Label label) {
         notes.setLabel(noteOf(order), label);
     }
 
@@ -774,14 +773,14 @@ public final class FundsState {
     }
 
     private void keepOptions(Request request, int order) {
-        if (request.options.once()) {
+        if (request.once()) {
             receipts.open(request);
         }
         if (order != NONE && orders.hasNote(order)) {
             notes.add(request);
             noteCounts[pairOf(order).shard()]++;
             if (orders.expires(order)) {
-                expiries.set(request.account, request.clientOrderId, request.options.expiresAt());
+                expiries.set(request.account, request.clientOrderId, request.expiresAt());
             }
         }
     }

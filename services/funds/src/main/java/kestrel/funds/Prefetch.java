@@ -53,7 +53,7 @@ public final class Prefetch {
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     public int decision(Request request) {
-        if (!request.isPlain() && request.options.once() && onceCount + 1 < onceIds.length) {
+        if (!request.isPlain() && request.once() && onceCount + 1 < onceIds.length) {
             onceAccounts[onceCount] = request.account;
             onceIds[onceCount++] = request.clientOrderId;
             receipts.addKey(request.account, request.clientOrderId);
@@ -73,7 +73,7 @@ public final class Prefetch {
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
     public int acceptance(Request request) {
-        if (!request.isPlain() && request.options.once()) {
+        if (!request.isPlain() && request.once()) {
             receipts.addKey(request.account, request.clientOrderId);
             if (request.action == Action.NEW) {
                 notes.addKey(request.account, request.clientOrderId);

@@ -10,7 +10,6 @@ import java.util.Objects;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Key;
 import kestrel.protocol.LaneRecord;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Rulebook;
@@ -58,6 +57,7 @@ class ActiveVersionTest {
         assertThat(answer(withNewField(1)))
                 .as("a late copy of the rejected order")
                 .isEqualTo("repeated");
+        assertThat(answer(Story.cancel(3, BTC_USD, 2))).isEqualTo("locked 0");
     }
 
     @Test
@@ -127,7 +127,7 @@ class ActiveVersionTest {
     }
 
     private static Request withNewField(long id) {
-        return Story.buy(id, BTC_USD, 1, 1).with(RequestOptions.NONE.withOnce()).with(OrderField.NAME_CHECK, 5);
+        return Story.buy(id, BTC_USD, 1, 1).with(RequestOptions.NONE.withOnce()).withStop(5);
     }
 
     private String answer(Request request) {

@@ -181,9 +181,9 @@ class FastPathTest {
             if (request.action == Action.CANCEL && random.nextInt(4) == 0) {
                 request.target = lastId + 1;
             }
-            return request.with(OrderField.ORIGIN, (1L << 31) + lastId)
-                    .with(OrderField.NAME_CHECK, rarely() ? 2 : 1)
-                    .with(OrderField.STATES_SIDE, random.nextInt(2))
+            return request.withOrigin(Integer.MIN_VALUE + (int) lastId)
+                    .withNameCheck(rarely() ? 2 : 1)
+                    .withStatesSide(random.nextInt(2) == 1)
                     .with(OrderField.LOCKED_BASE, rarely() ? 1 : 0);
         }
 

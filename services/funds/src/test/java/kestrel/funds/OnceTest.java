@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Key;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -396,7 +395,7 @@ class OnceTest extends Story {
     @Test
     void anOrderThatCameThroughFixKeepsItsLabelOnceItHasEnded() {
         Request order = buy(1, BTC_USD, 10, 5).with(ONCE.withLabel("ORD-20270109-10000001"));
-        answers(order.with(OrderField.ORIGIN, Integer.toUnsignedLong(-7)), sell(2, BTC_USD, 10, 5));
+        answers(order.withOrigin(-7), sell(2, BTC_USD, 10, 5));
         OrderState ended = new OrderState("ORD-20270109-10000001", 10, 5, 5, 50);
         assertThat(fate(1).order()).isEqualTo(ended);
 

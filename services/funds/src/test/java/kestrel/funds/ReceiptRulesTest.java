@@ -38,7 +38,9 @@ class ReceiptRulesTest {
         for (long seed = 0; seed < 24; seed++) {
             List<String> expected = new Play(seed).run(NEVER);
             assertThat(new Play(seed).run(0)).as("seed %d", seed).isEqualTo(expected);
-            assertThat(new Play(seed).run(1 + new Random(seed).nextInt(STEPS - 1))).as("seed %d, upgraded", seed).isEqualTo(expected);
+            assertThat(new Play(seed).run(1 + new Random(seed).nextInt(STEPS - 1)))
+                    .as("seed %d, upgraded", seed)
+                    .isEqualTo(expected);
         }
         assertThat(seen)
                 .contains("locked", "repeated", "duplicate_id", "not_received", "overtaken", "too_old", "bad_id")
@@ -163,8 +165,8 @@ class ReceiptRulesTest {
             }
             request.with(options.withOnce()).resent = random.nextInt(30) == 0;
             if (random.nextBoolean()) {
-                request.with(OrderField.ORIGIN, (1L << 31) + sent.size());
-                request.with(OrderField.NAME_CHECK, random.nextInt(10) == 0 ? 3 : 1);
+                request.withOrigin(Integer.MIN_VALUE + sent.size());
+                request.withNameCheck(random.nextInt(10) == 0 ? 3 : 1);
                 request.with(OrderField.ID_APART, request.action == Action.QUOTE ? Quotes.APART : 0);
             }
         }
@@ -172,11 +174,12 @@ class ReceiptRulesTest {
         private Request earlier() {
             return sent.isEmpty()
                     ? new Request().cancel(firstAccount, lastId + 1, 0, 1)
-                    : sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), random.nextBoolean() ? 20 : 500)));
+                    : sent.get(
+                            sent.size() - 1 - random.nextInt(Math.min(sent.size(), random.nextBoolean() ? 20 : 500)));
         }
 
         private void noteFate(Request request, boolean ofRepeat) {
-            int origin = random.nextBoolean() ? (int) request.get(OrderField.ORIGIN) : 0;
+            int origin = random.nextBoolean() ? request.origin() : 0;
             Call read = new AccountCall.ReadFate(
                     1, request.account, request.clientOrderId, ofRepeat, origin, 0, Quotes.pairOf(request));
             Fate fate = ((AccountReply.FateOf) client.ask(read)).fate();
@@ -184,9 +187,18 @@ class ReceiptRulesTest {
             OrderState order = fate.state() == Fate.State.PENDING ? OrderState.NONE : fate.order();
             note("%s %s %s %s %s %s %s %s %s %s %s %s"
                     .formatted(
-                            fate.state(), fate.reason(), fate.outcome(), fate.action(), fate.pair(), fate.side(), fate.target(),
+                            fate.state(),
+                            fate.reason(),
+                            fate.outcome(),
+                            fate.action(),
+                            fate.pair(),
+                            fate.side(),
+                            fate.target(),
                             fate.state() == Fate.State.OPEN ? order.label() : "",
-                            order.price(), order.total(), order.filled(), order.filledValue()));
+                            order.price(),
+                            order.total(),
+                            order.filled(),
+                            order.filledValue()));
         }
 
         private void note(String line) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import kestrel.funds.retries.RepeatCheck;
 import kestrel.protocol.History;
 import kestrel.protocol.Key;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
@@ -292,7 +291,7 @@ class ResentTest extends Story {
     }
 
     private static Request numbered(Request request, long sequence) {
-        request.with(OrderField.SEQUENCE, sequence);
+        request.withSequence(sequence);
         return request;
     }
 

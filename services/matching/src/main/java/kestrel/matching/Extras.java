@@ -47,7 +47,7 @@ final class Extras {
             notes.add(order);
         }
         if (Traits.has(traits, Traits.EXPIRES)) {
-            expiries.set(order.account, order.clientOrderId, order.options.expiresAt());
+            expiries.set(order.account, order.clientOrderId, order.expiresAt());
         }
     }
 
@@ -112,9 +112,9 @@ final class Extras {
 
     /** Gives an applied replace's label to its order, if that is tracked and still open. */
     void rename(Request replace) {
-        int note = replace.options.label().isEmpty() ? NONE : notes.find(replace.account, replace.target);
+        int note = replace.label().isEmpty() ? NONE : notes.find(replace.account, replace.target);
         if (note != NONE) {
-            notes.setLabel(note, replace.options.label());
+            notes.setLabel(note, replace.label());
         }
     }
 }

@@ -115,7 +115,7 @@ final class Matcher {
         RestingOrder target = request.action == Action.NEW
                 ? null
                 : targets.find(request.account, request.target, request.pair, likelyTarget);
-        targetState.wanted = !request.isPlain() && request.options.isTracked();
+        targetState.wanted = !request.isPlain() && request.isTracked();
         boolean inVain = request.action == Action.REMOVE
                 && target == null
                 && !removesLevels(request)
@@ -160,7 +160,7 @@ final class Matcher {
 
     void resume(Request request) {
         cutShort = false;
-        targetState.wanted = request.options.isTracked();
+        targetState.wanted = request.isTracked();
         if (withheld) {
             results.request(request, pairs.lastPairSeq(request.pair));
         } else {

@@ -90,7 +90,7 @@ final class StopOrders {
     }
 
     private void place(Pair pair, Request stop, long nowMicros, boolean late) {
-        if (Traits.has(Traits.of(stop), Traits.EXPIRES) && stop.options.expiresAt() <= nowMicros) {
+        if (Traits.has(Traits.of(stop), Traits.EXPIRES) && stop.expiresAt() <= nowMicros) {
             results.detail(Detail.DEADLINE);
             end(stop, Subject.REQUEST, Outcome.EXPIRED);
         } else if (pair.state().hasEnded()) {
@@ -145,8 +145,8 @@ final class StopOrders {
             waiting.add(replaced);
         }
         // As on the book, a replace's own events have the label that it replaces.
-        String label = order.options.label();
-        reportWaiting(order.copyFrom(replaced).setOptions(replaced.options.withLabel(label)), excess);
+        String label = order.label().toString();
+        reportWaiting(order.copyFrom(replaced).withLabel(label), excess);
         return Outcome.APPLIED;
     }
 
@@ -160,8 +160,8 @@ final class StopOrders {
         if (request.stopPrice() != 0) {
             replaced.withStop(request.stopPrice());
         }
-        if (order.options.isTracked() && !request.options.label().isEmpty()) {
-            replaced.setOptions(replaced.options.withLabel(request.options.label()));
+        if (order.isTracked() && !request.label().isEmpty()) {
+            replaced.withLabel(request.label());
         }
     }
 

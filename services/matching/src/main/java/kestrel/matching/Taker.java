@@ -161,7 +161,7 @@ final class Taker {
             extras.add(request, traits);
         }
         TimeInForce tif = request.market ? TimeInForce.IOC : request.tif;
-        if (Traits.has(traits, Traits.EXPIRES) && request.options.expiresAt() <= nowMicros) {
+        if (Traits.has(traits, Traits.EXPIRES) && request.expiresAt() <= nowMicros) {
             expire(request, Detail.DEADLINE);
         } else if (pair.state().hasEnded()) {
             endOrder(request, Relisting.outcomeOn(pair));

@@ -2,7 +2,6 @@ package kestrel.matching;
 
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.TimeInForce;
 
@@ -31,12 +30,11 @@ final class Traits {
         if (order.isPlain()) {
             return traits;
         }
-        RequestOptions options = order.options;
         return traits
                 | ofTerms(order)
-                | (options.isTracked() ? TRACKED : 0)
-                | (options.expiresAt() != 0 && !order.expiresByTimer ? EXPIRES : 0)
-                | options.selfTrade().ordinal() << SELF_TRADE_SHIFT;
+                | (order.isTracked() ? TRACKED : 0)
+                | (order.expiresAt() != 0 && !order.expiresByTimer ? EXPIRES : 0)
+                | order.selfTrade().ordinal() << SELF_TRADE_SHIFT;
     }
 
     static int ofTerms(Request request) {

@@ -71,7 +71,7 @@ final class WaitingStops {
         terms.add(stop, order);
         join(stop, order.side.ordinal(), rank(order.side, order.stopPrice()));
         if (Traits.has(Traits.of(order), Traits.EXPIRES)) {
-            expiries.set(order.account, order.clientOrderId, order.options.expiresAt());
+            expiries.set(order.account, order.clientOrderId, order.expiresAt());
         }
     }
 

@@ -63,7 +63,7 @@ final class Desk {
     /** For the next request only. */
     Desk with(RequestOptions options) {
         nextOptions = options;
-        showsStates |= options.isTracked();
+        showsStates |= new Request().with(options).isTracked();
         return this;
     }
 
@@ -117,7 +117,7 @@ final class Desk {
     }
 
     List<String> send(Request request, long locked) {
-        request.with(request.isOfLadder() ? request.options : nextOptions).locked = locked;
+        request.with(request.isOfLadder() ? request.options() : nextOptions).locked = locked;
         nextOptions = RequestOptions.NONE;
         Encoder slice = new Encoder();
         new SliceWriter(slice).request(request);

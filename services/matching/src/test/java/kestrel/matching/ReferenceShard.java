@@ -77,7 +77,7 @@ final class ReferenceShard {
             side = request.side;
             tif = request.tif;
             market = request.market;
-            selfTrade = request.options.selfTrade();
+            selfTrade = request.selfTrade();
             rates = request.get(OrderField.FEE_RATES);
             firm = request.get(OrderField.FIRM);
             price = request.price;
@@ -829,7 +829,7 @@ final class ReferenceShard {
                                 TimeInForce.POST_ONLY,
                                 asked.price(side, i),
                                 asked.lots(side, i))
-                        .setOptions(quote.options);
+                        .with(quote.options());
                 isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
             }
         }

@@ -71,7 +71,7 @@ final class ControlMix {
 
     /** Its first sending is lost, or so slow that it comes as a repeat. */
     private Request loseSome(Request request) {
-        request.resent = request.options.once() && random.nextInt(10) == 0;
+        request.resent = request.once() && random.nextInt(10) == 0;
         return request;
     }
 

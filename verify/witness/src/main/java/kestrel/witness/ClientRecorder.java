@@ -26,7 +26,6 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.PhaseChange;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.client.Notice;
 import kestrel.protocol.funds.Balance;
@@ -93,8 +92,7 @@ public final class ClientRecorder {
 
     private void sent(Request request, int pair) {
         if (!request.isPlain()) {
-            RequestOptions options = request.options;
-            history.nextHas(options.once(), Terms.of(options.selfTrade()), options.expiresAt(), options.validUntil());
+            history.nextHas(request.once(), Terms.of(request.selfTrade()), request.expiresAt(), request.validUntil());
             if (request.isPriced()) {
                 history.nextHasStop(request.stopPrice());
             }
@@ -287,7 +285,7 @@ public final class ClientRecorder {
     private static boolean isPastItsDeadline(@Nullable Request request) {
         return request != null
                 && request.action == Action.QUOTE
-                && request.options.validUntil() != 0
+                && request.validUntil() != 0
                 && Quotes.locked(request, Side.BUY) + Quotes.locked(request, Side.SELL) == 0;
     }
 

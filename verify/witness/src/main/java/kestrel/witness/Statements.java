@@ -55,9 +55,9 @@ public final class Statements {
         long firstTradeSeq;
 
         Order(Request placed) {
-            tracked = placed.options.isTracked();
-            expiresAt = placed.options.expiresAt();
-            state = new OrderState(placed.options.label(), placed.price, placed.quantity, 0, 0, placed.stopPrice());
+            tracked = placed.isTracked();
+            expiresAt = placed.expiresAt();
+            state = new OrderState(placed.label().toString(), placed.price, placed.quantity, 0, 0, placed.stopPrice());
         }
     }
 
@@ -103,7 +103,7 @@ public final class Statements {
             return;
         }
         Request request = report.request;
-        boolean once = request != null && request.options.once() && request.clientOrderId == report.clientOrderId;
+        boolean once = request != null && request.once() && request.clientOrderId == report.clientOrderId;
         if (report.fate != null) {
             fates.add(new ToldFate(id, report.fate));
             require(report.fate.state() != Fate.State.UNKNOWN, report + " repeats a request whose fate is unknown");
@@ -184,7 +184,7 @@ public final class Statements {
         boolean stated = order.tracked
                 || was.waits()
                 || (order.state.filled() > 0 && report.outcome != Outcome.FILLED)
-                || (request != null && ofRequest && request.options.isTracked());
+                || (request != null && ofRequest && request.isTracked());
         require(
                 Objects.equals(report.order, stated ? order.state : null),
                 report + " has " + report.order + ", not " + order.state);
@@ -232,10 +232,10 @@ public final class Statements {
     private void rename(Report done, Request replace) {
         Place place = new Place(done.pair, new Id(done.account, replace.target));
         Order order = orders.get(place);
-        if (order != null && order.tracked && !replace.options.label().isEmpty()) {
+        if (order != null && order.tracked && !replace.label().isEmpty()) {
             OrderState was = order.state;
             order.state = new OrderState(
-                    replace.options.label(),
+                    replace.label().toString(),
                     was.price(),
                     was.total(),
                     was.filled(),

@@ -14,7 +14,7 @@ public sealed interface AccountCall extends Call {
      * Answered by {@link AccountReply.FateOf}.
      *
      * @param ofRepeat whether {@link Fate.State#ACCEPTED} will do, if the request's results cannot be had
-     * @param origin of a repeat, or zero. A request with another {@link kestrel.protocol.OrderField#ORIGIN} counts as unknown
+     * @param origin of a repeat, or zero. A request with another {@link kestrel.protocol.Request#origin} counts as unknown
      * @param tradeSeq or zero. Any order but an open one that had begun to fill by this trade counts as unknown
      * @param quotePair asks for the quote with the id on this pair, unless it is {@link Request#ALL_PAIRS}
      */

@@ -10,8 +10,8 @@ import kestrel.funds.sessions.Sessions;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Label;
 import kestrel.protocol.LadderChange;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
@@ -201,8 +201,8 @@ public final class Recorder {
                     request,
                     state.receipts.findPending(request.account, request.clientOrderId, Quotes.pairOf(request)));
         }
-        int nameCheck = (int) request.get(OrderField.NAME_CHECK);
-        if (nameCheck != 0 && request.action == Action.NEW && request.options.once()) {
+        int nameCheck = request.nameCheck();
+        if (nameCheck != 0 && request.action == Action.NEW && request.once()) {
             int receipt = state.receipts.find(request.account, request.clientOrderId);
             Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(nameCheck));
             state.receipts.noteName(receipt, nameCheck);
@@ -229,11 +229,11 @@ public final class Recorder {
     }
 
     private static boolean hasOrigin(Request request) {
-        return (int) request.get(OrderField.ORIGIN) < 0 && request.options.once();
+        return request.origin() < 0 && request.once();
     }
 
     private void noteOrigin(Request request, int receipt) {
-        int origin = (int) request.get(OrderField.ORIGIN);
+        int origin = request.origin();
         Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
         state.receipts.noteOrigin(receipt, origin);
     }
@@ -306,8 +306,8 @@ public final class Recorder {
         state.stops.set(order, ticks);
     }
 
-    public void rename(int order, String label) {
-        Change.RENAMED.start(body).varint(order).text(label);
+    public void rename(int order, Label label) {
+        label.write(Change.RENAMED.start(body).varint(order));
         finder.onChanging(order);
         state.rename(order, label);
     }

@@ -21,7 +21,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Key;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.Listing;
-import kestrel.protocol.OrderField;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
@@ -232,8 +231,8 @@ public final class Admission {
         if (misfit != null) {
             return reject(from, request, misfit);
         }
-        if (request.action == Action.REPLACE && request.options.expiresAt() != 0) {
-            request.with(request.options.withExpiry(0));
+        if (request.action == Action.REPLACE && request.expiresAt() != 0) {
+            request.withExpiry(0);
         }
         if (!fundAmendment(request, pair, target)) {
             return shortOfMoney(from, request, pastBarrier);
@@ -256,18 +255,18 @@ public final class Admission {
         if (target == NONE) {
             return null;
         }
-        if (replace.get(OrderField.STATES_SIDE) != 0 && replace.side != state.orders.side(target)) {
+        if (replace.statesSide() && replace.side != state.orders.side(target)) {
             return Reason.BAD_ID;
         }
-        long expiresAt = replace.options.expiresAt();
+        long expiresAt = replace.expiresAt();
         boolean isOtherTime = expiresAt == 0
-                ? replace.get(OrderField.STATES_NO_EXPIRY) != 0 && state.orders.expires(target)
+                ? replace.statesNoExpiry() && state.orders.expires(target)
                 : expiresAt != state.describe(target).expiresAt();
         return isOtherTime ? Reason.BAD_TIME : null;
     }
 
     private @Nullable Reason whyTooLate(Attachment from, Request request) {
-        long validUntil = request.options.validUntil();
+        long validUntil = request.validUntil();
         boolean isStale = validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil;
         if (isStale && request.action == Action.QUOTE) {
             Quotes.failIfPlacing(request, Reason.STALE);
@@ -278,7 +277,7 @@ public final class Admission {
     /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
     boolean hasPlainEffect(Attachment from, Request request) {
         return TermsCheck.faultInOptions(request) == null
-                && request.options.expiresAt() == 0
+                && request.expiresAt() == 0
                 && request.firstSentMicros == 0
                 && receipts.repeat(request) == null
                 && TermsCheck.faultInFields(request, state.rules.active()) == null
@@ -305,7 +304,7 @@ public final class Admission {
 
     /** A repeat of what has been decided is never refused, which would suggest that no copy had any effect. */
     public Verdict deny(Attachment from, Request request, Reason reason) {
-        if (reason == Reason.UNKNOWN_PAIR && request.options.once()) {
+        if (reason == Reason.UNKNOWN_PAIR && request.once()) {
             return rejectUnlisted(from, request);
         }
         // A copy that lacks its amounts cannot be compared with the first.
@@ -423,7 +422,7 @@ public final class Admission {
             return Verdict.WAIT_FOR_TURN;
         }
         request.expiresByTimer = false;
-        if (removals.isOvertakenByStamps(request.options.expiresAt())) {
+        if (removals.isOvertakenByStamps(request.expiresAt())) {
             if (state.listing().partitions() > 1) {
                 // Another partition's order could reach the book ahead of this one's removal.
                 return reject(from, request, Reason.BAD_TIME);
@@ -468,9 +467,7 @@ public final class Admission {
     }
 
     private static boolean isNoted(Request request) {
-        return !request.isPlain()
-                && request.action == Action.NEW
-                && (request.options.isTracked() || request.options.expiresAt() != 0);
+        return !request.isPlain() && request.action == Action.NEW && (request.isTracked() || request.expiresAt() != 0);
     }
 
     private Verdict decideMassCancel(Attachment from, Request request, boolean pastBarrier) {

@@ -8,7 +8,6 @@ import kestrel.funds.quotes.Ladders;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.BookPlaces;
@@ -97,10 +96,9 @@ public final class Orders {
         boolean canRest = request.mayStayOpen();
         int flags = (request.side == Side.SELL ? SELL : 0) | (canRest ? CAN_REST : 0);
         if (!request.isPlain()) {
-            RequestOptions options = request.options;
-            flags |= (options.isTracked() ? TRACKED : 0)
-                    | (options.once() ? ONCE : 0)
-                    | (options.expiresAt() != 0 ? EXPIRES : 0)
+            flags |= (request.isTracked() ? TRACKED : 0)
+                    | (request.once() ? ONCE : 0)
+                    | (request.expiresAt() != 0 ? EXPIRES : 0)
                     | (request.isStop() ? CAME_AS_STOP : 0);
         }
         int slot = orders.insert(request.account, request.clientOrderId);

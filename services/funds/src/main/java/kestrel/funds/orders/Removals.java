@@ -176,8 +176,8 @@ public final class Removals {
             return false;
         }
         long latest = context.micros() + doubt;
-        long validUntil = order.options.validUntil();
-        long expiresAt = order.options.expiresAt();
+        long validUntil = order.validUntil();
+        long expiresAt = order.expiresAt();
         return state.expiries.isDue(latest)
                 || (validUntil != 0 && validUntil < latest)
                 || (expiresAt > context.micros() && expiresAt <= latest);
@@ -186,7 +186,7 @@ public final class Removals {
     /** Has {@link #expireAheadOfOrder} look after an order that its shard will not end by itself. */
     void time(Request order) {
         order.expiresByTimer = true;
-        timedUpToMicros = Math.max(timedUpToMicros, order.options.expiresAt());
+        timedUpToMicros = Math.max(timedUpToMicros, order.expiresAt());
     }
 
     /** Ends the expired orders that a shard would still match. Returns false if some are left for a later turn. */

@@ -11,18 +11,17 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Fields;
 import kestrel.protocol.OrderField;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 
 /** The venue's {@link AccountTerms}, arranged for giving each order its own. It is no part of the replicated state. */
 public final class TermsIndex {
     private static final int FILTER_BITS = 1 << 18;
     private static final Terms PLAIN = Terms.of(0, 0);
 
-    /** @param options of an order that has no others, which so costs no allocation */
-    private record Terms(long rates, long firm, RequestOptions options) {
+    /** @param fields of an order that has no others, which so costs no allocation */
+    private record Terms(long rates, long firm, Fields fields) {
         static Terms of(long rates, long firm) {
             Fields fields = Fields.NONE.with(OrderField.FEE_RATES, rates).with(OrderField.FIRM, firm);
-            return new Terms(rates, firm, RequestOptions.NONE.withFields(fields));
+            return new Terms(rates, firm, fields);
         }
     }
 
@@ -62,10 +61,8 @@ public final class TermsIndex {
     public void addTo(Request request) {
         if (firsts.length > 0 && filter.get(bitOf(request.account))) {
             Terms due = dueTo(request);
-            if (request.isPlain()) {
-                request.setOptions(due.options);
-            } else if (request.options.fields().isEmpty()) {
-                request.setOptions(request.options.withFields(due.options.fields()));
+            if (request.fields().isEmpty()) {
+                request.withFields(due.fields);
             } else {
                 request.with(OrderField.FEE_RATES, due.rates).with(OrderField.FIRM, due.firm);
             }

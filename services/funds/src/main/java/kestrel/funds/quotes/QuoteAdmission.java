@@ -149,7 +149,7 @@ public final class QuoteAdmission {
     /** A quote that has failed or is outdated keeps its levels for the record, so it needs a quote's room unless it pulls a ladder. */
     private boolean isBallast(Throttle key, Request quote) {
         return quote.isPull()
-                && quote.options.fields().hasBytes(OrderField.LADDER)
+                && quote.fields().hasBytes(OrderField.LADDER)
                 && admission.isOverloaded(key, state.pair(quote.pair).shard(), admission.backlogs, mostQuotes())
                 && reserveFor(quote) == NONE;
     }

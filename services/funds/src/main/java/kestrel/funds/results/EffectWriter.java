@@ -343,7 +343,7 @@ public final class EffectWriter implements FeedbackReducer {
             onOrderDone(results.subject == Subject.MAKER ? results.states.maker : results.states.requester);
             return;
         }
-        if (request.options.once()) {
+        if (request.once()) {
             int effect = write(Kind.RECEIPT_END, Quotes.pairOf(request), request.account, request.clientOrderId, 0);
             Effect.writeOutcome(out, effect, results.outcome);
         }
@@ -351,7 +351,7 @@ public final class EffectWriter implements FeedbackReducer {
             int effect = write(Kind.REPLACE_END, request.pair, request.account, request.target, results.released);
             Effect.writeOutcome(out, effect, results.outcome);
             out.i64(request.price).i64(request.quantity).flag(request.locked > 0);
-            out.i32(pair().paidAsset(request.side)).ascii(request.options.label());
+            request.label().write(out.i32(pair().paidAsset(request.side)));
             Effect.endTail(out, effect);
         } else {
             Invariant.check(results.released == 0, "a cancel holds no lock");

@@ -10,11 +10,11 @@ import kestrel.funds.operations.ReversalSteps;
 import kestrel.funds.sessions.SessionRequests;
 import kestrel.funds.transfers.DepositRoom;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.Label;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Phase;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
 import kestrel.protocol.Stamp;
 import kestrel.protocol.ValueLimit;
@@ -37,6 +37,7 @@ public final class Feedback {
     private final Prefetch prefetch;
     private final Effect effect = new Effect();
     private final Decoder tail = new Decoder();
+    private final Label label = new Label();
     private final int[] seated = new int[Effect.SEATS];
     private final int[] prefetched = new int[Lookahead.GROUP];
 
@@ -215,8 +216,7 @@ public final class Feedback {
         if (order != NONE) {
             boolean applied = outcome == Outcome.APPLIED;
             recorder.endReplace(order, heldLock, applied ? price : 0, applied ? total : 0);
-            String label = applied && state.orders.isTracked(order) ? RequestOptions.readLabel(terms) : "";
-            if (!label.isEmpty()) {
+            if (applied && state.orders.isTracked(order) && !label.read(terms).isEmpty()) {
                 recorder.rename(order, label);
             }
             if (released != 0) {

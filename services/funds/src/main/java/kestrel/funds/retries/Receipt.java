@@ -28,7 +28,7 @@ public final class Receipt {
     /** Half of the request's, which is enough to tell two that share an id apart. */
     int fingerprint;
 
-    /** See {@link kestrel.protocol.OrderField#ORIGIN}. */
+    /** See {@link kestrel.protocol.Request#origin}. */
     int origin;
 
     /** From the high bit: pair (32 bits), action (8), side (8), state (8), and the outcome or reason (8). */

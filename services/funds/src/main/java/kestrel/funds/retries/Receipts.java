@@ -37,7 +37,7 @@ public final class Receipts {
 
     private static final int DETAIL = 4;
 
-    /** While an order is pending, its {@link kestrel.protocol.OrderField#NAME_CHECK}. */
+    /** While an order is pending, its {@link kestrel.protocol.Request#nameCheck}. */
     private static final int FILLED_VALUE = 5;
 
     /**
@@ -208,7 +208,7 @@ public final class Receipts {
         receipts.set(receipt, FILLED_VALUE, check);
     }
 
-    /** The {@link kestrel.protocol.OrderField#NAME_CHECK} of an open order, or zero. */
+    /** The {@link kestrel.protocol.Request#nameCheck} of an open order, or zero. */
     public int nameCheckOf(long account, long clientOrderId) {
         int receipt = find(account, clientOrderId);
         return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
@@ -236,9 +236,8 @@ public final class Receipts {
 
     /** For an order that has just finished. */
     public void keepLabel(int receipt, OrderNotes open, int note) {
-        String label = rules.keepLabelsInReceipts() ? open.label(note) : "";
-        if (!label.isEmpty()) {
-            labels.addLabel(receipts.keyA(receipt), receipts.keyB(receipt), label);
+        if (rules.keepLabelsInReceipts() && !open.label(note).isEmpty()) {
+            labels.addLabel(receipts.keyA(receipt), receipts.keyB(receipt), open, note);
         }
     }
 

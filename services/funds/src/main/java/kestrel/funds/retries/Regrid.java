@@ -53,7 +53,7 @@ final class Regrid {
 
     /** A client may have filled the block, and longer amounts must fit. */
     private static Request withoutFields(Request request) {
-        return request.setOptions(request.options.withFields(Fields.NONE));
+        return request.withFields(Fields.NONE);
     }
 
     private static long ticks(long ticks, Pair from, Pair to) {

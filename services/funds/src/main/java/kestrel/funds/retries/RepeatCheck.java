@@ -72,13 +72,12 @@ public final class RepeatCheck {
 
     /** The answer that an earlier request with the same id dictates, if any. */
     public @Nullable Reason repeat(Request request) {
-        if (!request.options.once()) {
+        if (!request.once()) {
             return null;
         }
         Receipt receipt = earlier(request);
         if (receipt == null) {
-            boolean isResent =
-                    request.isRetry() || (request.firstSentMicros != 0 && request.get(OrderField.SEQUENCE) != 0);
+            boolean isResent = request.isRetry() || (request.firstSentMicros != 0 && request.sequence() != 0);
             return isResent && isTooOld(request) ? Reason.TOO_OLD : null;
         }
         if (isOutdatedBy(receipt, request)) {
@@ -91,7 +90,7 @@ public final class RepeatCheck {
 
     /** Settles whether a FIX quote that is no {@link #repeat} gets a receipt, and where. */
     public void placeReceipt(Request quote) {
-        if (quote.action != Action.QUOTE || quote.get(OrderField.ID_APART) == 0 || !quote.options.once()) {
+        if (quote.action != Action.QUOTE || quote.get(OrderField.ID_APART) == 0 || !quote.once()) {
             return;
         }
         if (earlier(quote) != null) {
@@ -108,7 +107,7 @@ public final class RepeatCheck {
 
     /** A fault in the terms is the answer, unless an earlier copy may have met no grid, or another one. */
     public @Nullable Reason weighFault(Request request, @Nullable Reason fault) {
-        if (fault == null || !request.options.once()) {
+        if (fault == null || !request.once()) {
             return fault;
         }
         Receipt receipt = earlier(request);
@@ -156,7 +155,7 @@ public final class RepeatCheck {
         if (!isOfOtherListing(receipt, request)) {
             return false;
         }
-        if (request.options.fields().hasBytes(OrderField.EARLIER_FINGERPRINTS)) {
+        if (request.fields().hasBytes(OrderField.EARLIER_FINGERPRINTS)) {
             return receipt.isOfEarlierReading(request);
         }
         return Regrid.move(disguised.copyFrom(request), state.pair(request.pair), state.pair(receipt.pair()))
@@ -207,7 +206,7 @@ public final class RepeatCheck {
     /** Makes a retry of a FIX message that its session has gone past. Call it as requests come, as accounts are decided out of order. */
     public void onArrival(Attachment from, Request request) {
         if (request.isResentInSession()
-                && receipts.cutoffs.hasPassed(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE))) {
+                && receipts.cutoffs.hasPassed(from.throttle.keyTag, nameOf(from), request.sequence())) {
             request.resent = true;
         }
     }
@@ -217,7 +216,7 @@ public final class RepeatCheck {
         if (request.isRetry() || (request.isResentInSession() && isCutOff(from, request))) {
             return Reason.NOT_RECEIVED;
         }
-        boolean isMissed = request.options.once() && request.action == Action.NEW && wasMissed(request);
+        boolean isMissed = request.once() && request.action == Action.NEW && wasMissed(request);
         return isMissed ? Reason.OVERTAKEN : null;
     }
 
@@ -257,7 +256,7 @@ public final class RepeatCheck {
 
     /** For a request that is accepted, before it is. */
     public void onAccepted(Attachment from, Request request) {
-        if (!request.options.once()) {
+        if (!request.once()) {
             return;
         }
         count(from.throttle);
@@ -280,8 +279,8 @@ public final class RepeatCheck {
     }
 
     private void noteSequence(Attachment from, Request request) {
-        if (request.get(OrderField.SEQUENCE) != 0) {
-            recorder.noteSequence(from.throttle.keyTag, nameOf(from), request.get(OrderField.SEQUENCE), seconds);
+        if (request.sequence() != 0) {
+            recorder.noteSequence(from.throttle.keyTag, nameOf(from), request.sequence(), seconds);
         }
     }
 
@@ -302,7 +301,7 @@ public final class RepeatCheck {
     }
 
     public boolean hasRoomFor(Throttle key, Request request) {
-        if (!request.options.once()) {
+        if (!request.once()) {
             return true;
         }
         long freeBytes = capacity.limits().receiptBytes() - receipts.bytes();
@@ -319,14 +318,14 @@ public final class RepeatCheck {
             return Reason.AT_CAPACITY;
         }
         placeReceipt(request);
-        if (request.options.once()) {
+        if (request.once()) {
             keep(key, request, Receipt.kind(request, Fate.State.REJECTED, reason.ordinal()), request.quantity);
         }
         return reason;
     }
 
     public void keepMassCancel(Attachment from, Request request, int[] orders) {
-        if (request.options.once()) {
+        if (request.once()) {
             long kind = Receipt.kind(request, Fate.State.DONE, Outcome.APPLIED.ordinal());
             keep(from.throttle, request, kind, orders.length);
             noteSequence(from, request);

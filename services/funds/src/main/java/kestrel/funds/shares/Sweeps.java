@@ -77,7 +77,7 @@ public final class Sweeps {
     }
 
     private static long ownOrdersPassed(Request taker) {
-        return taker.options.selfTrade() == SelfTrade.CANCEL_MAKER ? MAX_OWN_ORDERS : 0;
+        return taker.selfTrade() == SelfTrade.CANCEL_MAKER ? MAX_OWN_ORDERS : 0;
     }
 
     private WorkWindow window(long keyTag, Request taker, long reach) {

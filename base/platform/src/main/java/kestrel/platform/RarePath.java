@@ -13,7 +13,9 @@ public enum RarePath {
     STREAM_SERVED_FROM_DISK,
     LEADER_STEPPED_DOWN,
     LOG_TRUNCATED,
+    /** Only by release 0.6.0, which the simulator also runs. */
     STATE_RELOADED,
+    ENTRIES_UNDONE,
     MEMBER_MARKED_OUT,
     MEMBER_MARKED_IN,
     RECOVERED_WITHOUT_OUT_MEMBER,

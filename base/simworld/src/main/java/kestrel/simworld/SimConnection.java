@@ -143,6 +143,10 @@ final class SimConnection implements Connection {
         }
     }
 
+    boolean leadsTo(Host other) {
+        return peer != null && peer.host() == other;
+    }
+
     Host host() {
         return process.host();
     }

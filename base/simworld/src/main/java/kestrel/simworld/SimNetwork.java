@@ -143,6 +143,14 @@ public final class SimNetwork {
         }
     }
 
+    /** Breaks the connections between two machines. */
+    public void reset(Host one, Host other) {
+        open.stream()
+                .filter(end -> end.host() == one && end.leadsTo(other))
+                .toList()
+                .forEach(SimConnection::reset);
+    }
+
     /** Holds up what each of a machine's connections sends next, with the given chance. New connections overtake. */
     public void stall(Host host, double chance, Duration duration) {
         for (SimConnection end : pick(host, chance)) {

@@ -13,8 +13,8 @@ final class FrozenArray {
     final Rows array;
 
     private final long[] chunks;
-    private final UndoLog undo;
-    /** For each chunk, the place of its newest entry in the undo log. */
+    private final SavedRows before;
+    /** For each chunk, the place of its newest entry in {@link #before}. */
     private final AtomicIntegerArray newest;
     /** A bit for each row, which only the machine's thread uses. A chunk's bits are stale until it has an entry. */
     private final long[] saved;
@@ -22,12 +22,12 @@ final class FrozenArray {
     private final int rowShift;
     private volatile int sweptChunks;
 
-    FrozenArray(Rows array, long[] chunks, int rowShift, long[] saved, UndoLog undo) {
+    FrozenArray(Rows array, long[] chunks, int rowShift, long[] saved, SavedRows before) {
         this.array = array;
         this.chunks = chunks;
         this.rowShift = rowShift;
         this.saved = saved;
-        this.undo = undo;
+        this.before = before;
         newest = new AtomicIntegerArray(chunks.length);
     }
 
@@ -46,13 +46,13 @@ final class FrozenArray {
             return;
         }
         int previous = newest.getPlain(chunk);
-        if (previous == UndoLog.END) {
+        if (previous == SavedRows.END) {
             Arrays.fill(saved, (chunk << rowShift) / Long.SIZE, ((chunk + 1) << rowShift) / Long.SIZE, 0);
         }
         if ((saved[row / Long.SIZE] & 1L << row) == 0) {
             saved[row / Long.SIZE] |= 1L << row;
             newest.setRelease(
-                    chunk, undo.add(chunks[chunk], (int) array.start(row) / Long.BYTES, array.width, previous));
+                    chunk, before.add(chunks[chunk], (int) array.start(row) / Long.BYTES, array.width, previous));
             VarHandle.storeStoreFence();
         }
     }
@@ -63,7 +63,7 @@ final class FrozenArray {
         if (written) {
             Chunks.copyOut(chunks[chunk], into, array.width << rowShift);
             VarHandle.acquireFence();
-            undo.undo(newest.getAcquire(chunk), into, array.width);
+            before.putBack(newest.getAcquire(chunk), into, array.width);
         }
         sweptChunks = chunk + 1;
         return written;

@@ -4,8 +4,9 @@ package kestrel.state;
 public final class LongArray extends Rows {
     public static final int PAGE_WORDS = 64;
 
-    LongArray(int id, int width, Chunks source) {
+    LongArray(int id, int width, Chunks source, UndoLog undo) {
         super(id, width, width, ALL_BITS, source);
+        var _ = undo.watch(this);
     }
 
     /** A handle for {@link #field}, until the next write. */
@@ -15,7 +16,7 @@ public final class LongArray extends Rows {
 
     /** A handle for {@link #setField} too, until the machine returns to its caller. */
     public long edit(int row) {
-        return addressToEdit(row) + editRights;
+        return handleToEdit(addressToEdit(row));
     }
 
     public static long field(long handle, int field) {

@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bulk of one state machine's state. A machine creates its arrays and tables in its constructor, always in the
  * same order, and the frame captures them on another thread while the machine keeps running.
+ *
+ * <p>A machine whose entries can be dropped has them {@linkplain UndoLog undone}. What is in its arrays and tables needs nothing
+ * more for that. Whatever else outlives an entry must be in a {@linkplain #newDerivedArray derived} one, or use
+ * {@link #onUndo} or {@link #afterUndo}.
  */
 public final class Memory {
     private static final int LAST_PART = Rulebook.LATEST.ordinal();
+    private static final int IN_NO_SNAPSHOT = -1;
     private static final int IDS_PER_RULEBOOK = 1 << 10;
 
     /** Of the whole machine, in the order made. */
@@ -32,7 +37,9 @@ public final class Memory {
     private final List<RecordTable> ownTables = new ArrayList<>();
     private final Chunks chunks;
     private final int firstId;
-    private final UndoLog undo = new UndoLog();
+    private final UndoLog undoLog;
+    private final List<RecordTable> derivedTables = new ArrayList<>();
+    private final SavedRows savedRows = new SavedRows();
     private Rulebook alwaysSaved = Rulebook.BASE;
     private @Nullable Rules rules;
     private @Nullable Capture capture;
@@ -54,6 +61,7 @@ public final class Memory {
         this.parts = parts;
         firstId = parts.size() * IDS_PER_RULEBOOK;
         chunks = parts.isEmpty() ? new Chunks() : parts.getFirst().chunks;
+        undoLog = parts.isEmpty() ? new UndoLog() : parts.getFirst().undoLog;
         if (parts.isEmpty()) {
             parts.add(this);
         }
@@ -73,16 +81,50 @@ public final class Memory {
 
     /** An array whose rows have this many fields. */
     public LongArray newArray(int fields) {
-        return keep(new LongArray(firstId + ownArrays.size(), fields, chunks));
+        return keep(new LongArray(firstId + ownArrays.size(), fields, chunks, undoLog));
     }
 
     public RecordTable newTable(int fields) {
         int id = firstId + ownArrays.size();
-        LongArray freeSlots = new LongArray(id + 1, 1, chunks);
-        RecordTable table = keep(new RecordTable(id, fields, freeSlots, chunks));
+        LongArray freeSlots = new LongArray(id + 1, 1, chunks, undoLog);
+        RecordTable table = keep(new RecordTable(id, fields, freeSlots, chunks, undoLog));
         keep(freeSlots);
         ownTables.add(table);
         return table;
+    }
+
+    /** An array that no snapshot holds, for what the machine works out again as it loads. It may be written under any rules. */
+    public LongArray newDerivedArray(int fields) {
+        return new LongArray(IN_NO_SNAPSHOT, fields, chunks, undoLog);
+    }
+
+    /** Likewise, a table. Its slots may differ between replicas. */
+    public RecordTable newDerivedTable(int fields) {
+        RecordTable table = new RecordTable(IN_NO_SNAPSHOT, fields, newDerivedArray(1), chunks, undoLog);
+        parts.getFirst().derivedTables.add(table);
+        return table;
+    }
+
+    /**
+     * For a rare change outside the arrays and tables. If its entry is undone, the action runs, and finds the state as it was at this
+     * call, but for what has been written through handles. The action must not write to an array or a table.
+     */
+    public void onUndo(Runnable putBack) {
+        undoLog.addAction((_, _) -> putBack.run(), 0, 0);
+    }
+
+    /** The same for a frequent change. It allocates nothing if the caller keeps the action. */
+    public void onUndo(UndoLog.Action action, long first, long second) {
+        undoLog.addAction(action, first, second);
+    }
+
+    /** Has this run at the end of every undo, as to empty a cache. */
+    public void afterUndo(Runnable listener) {
+        undoLog.addListener(listener);
+    }
+
+    public UndoLog undoLog() {
+        return undoLog;
     }
 
     /**
@@ -90,7 +132,7 @@ public final class Memory {
      * empty, and every copy of the machine must use the same value. It does not affect which slots records get.
      */
     public void salt(long salt) {
-        tables().forEach(table -> table.salt(salt));
+        Stream.concat(tables(), derivedTables.stream()).forEach(table -> table.salt(salt));
     }
 
     public long bytes() {
@@ -105,28 +147,41 @@ public final class Memory {
         if (capture != null) {
             capture.stop();
         }
-        // What is not active is left out, so that the release before can load the snapshot, and writes the same one.
-        int layout = layout();
-        List<Memory> saved = parts.subList(0, layout + 1);
-        Invariant.check(
-                arrays.stream().allMatch(array -> array.id / IDS_PER_RULEBOOK <= layout || array.bytes() == 0),
-                "a table is empty until the rules that added it begin");
-        counters.u8(layout);
-        saved.stream().skip(1).forEach(part -> counters.varint(part.ownTables.size()));
-        tablesOf(saved).forEach(table -> table.save(counters));
-        undo.clear();
+        List<Rows> saved = saveCounters(counters);
+        savedRows.clear();
         // The small arrays are the busy ones, and cost the machine nothing more once they are swept.
-        capture = new Capture(arrays.stream()
-                .filter(array -> array.id / IDS_PER_RULEBOOK <= layout)
+        capture = new Capture(saved.stream()
                 .sorted(Comparator.comparingLong(Rows::bytes))
-                .map(array -> array.freeze(undo))
+                .map(array -> array.freeze(savedRows))
                 .toList());
         return capture;
     }
 
+    /** Hands over what a snapshot would hold, at once, and leaves any capture alone. For the machine's thread. */
+    void copyNow(Encoder counters, PageSink pages) {
+        long[] copy = new long[Rows.MAX_CHUNK_WORDS];
+        saveCounters(counters).forEach(array -> array.handOverAll(copy, pages));
+    }
+
+    /** Returns the arrays that they cover. */
+    private List<Rows> saveCounters(Encoder counters) {
+        // What is not active is left out, so that the release before can load the snapshot, and writes the same one.
+        int layout = layout();
+        List<Memory> saved = parts.subList(0, layout + 1);
+        Invariant.check(
+                arrays.stream().allMatch(array -> array.id / IDS_PER_RULEBOOK <= layout || array.isBlank()),
+                "a table is empty until the rules that added it begin");
+        counters.u8(layout);
+        saved.stream().skip(1).forEach(part -> counters.varint(part.ownTables.size()));
+        tablesOf(saved).forEach(table -> table.save(counters));
+        return arrays.stream()
+                .filter(array -> array.id / IDS_PER_RULEBOOK <= layout)
+                .toList();
+    }
+
     /** What the rows that were saved for the latest capture take. */
     public long savedBytes() {
-        return undo.bytes();
+        return savedRows.bytes();
     }
 
     /** The fields in a row of one of the arrays. */
@@ -143,6 +198,9 @@ public final class Memory {
     /** Follows the last page. It builds the tables' indexes, which a snapshot leaves out. */
     public void finishLoad(Decoder counters) {
         loadCounters(counters);
+        if (!ownTables.isEmpty()) {
+            derivedTables.forEach(table -> table.saltLike(ownTables.getFirst()));
+        }
         List<RecordTable> tables = tables().toList();
         List<Runnable> shares = new ArrayList<>();
         AtomicIntegerArray indexed = new AtomicIntegerArray(tables.size());

@@ -3,6 +3,7 @@ package kestrel.state;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putLong;
 
+import java.lang.ref.Reference;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.MalformedException;
@@ -16,6 +17,7 @@ import kestrel.protocol.MalformedException;
  * <p>The index, which is the buckets and the records' links, looks random and would be most of a compressed snapshot.
  * So it is left out and built anew, and copies of a table may differ in it.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // nothing before a fence can throw
 public final class RecordTable extends Rows {
     /** No record has this slot. */
     public static final int NONE = 0;
@@ -39,6 +41,13 @@ public final class RecordTable extends Rows {
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
+    // What a record in the undo log says has happened. The slot is in the low half.
+    private static final long TOOK_FREE_SLOT = 0;
+    private static final long TOOK_NEW_SLOT = 1L << Integer.SIZE;
+    private static final long REMOVED = 2L << Integer.SIZE;
+    private static final long SPLIT = 3L << Integer.SIZE;
+
+    private final int undoNumber;
     private final Buckets buckets;
     /** A stack. A list through the records would make each insert wait for a load from a cold one. */
     private final LongArray freeSlots;
@@ -54,8 +63,9 @@ public final class RecordTable extends Rows {
     /** Keeps the compiler from dropping the loads. */
     long fetched;
 
-    RecordTable(int id, int fields, LongArray freeSlots, Chunks source) {
+    RecordTable(int id, int fields, LongArray freeSlots, Chunks source, UndoLog undo) {
         super(id, FIELDS / Long.BYTES + fields, fields, IN_USE, source);
+        undoNumber = undo.watch(this);
         buckets = new Buckets(source);
         this.freeSlots = freeSlots;
         cover(slotLimit);
@@ -128,12 +138,18 @@ public final class RecordTable extends Rows {
 
     private int insertAt(long home, long keyA, long keyB) {
         size++;
-        int slot = size < slotLimit ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
+        boolean hasFreeSlot = size < slotLimit;
+        int slot = hasFreeSlot ? (int) freeSlots.get(slotLimit - 1 - size) : slotLimit++;
         long link = enter(slot, home);
         long row = addressToEdit(slot);
+        UndoLog recording = undoLog;
+        if (recording != null) {
+            recording.addInsert(undoNumber, (hasFreeSlot ? TOOK_FREE_SLOT : TOOK_NEW_SLOT) | slot, row + FIELDS);
+        }
         putLong(row + LINK, link);
         putLong(row + KEY_A, keyA);
-        setWord(row + KEY_B, keyB);
+        putLong(row + KEY_B, keyB);
+        Reference.reachabilityFence(this);
         return slot;
     }
 
@@ -151,6 +167,43 @@ public final class RecordTable extends Rows {
 
     public void remove(int slot) {
         long row = addressToEdit(slot);
+        UndoLog recording = undoLog;
+        if (recording != null) {
+            recording.addForTable(undoNumber, REMOVED | slot, row + KEY_A, rowBytes - KEY_A);
+        }
+        erase(slot, row);
+        freeSlots.set(slotLimit - 1 - size, slot);
+        size--;
+    }
+
+    /**
+     * Takes back an insert, a removal or a split. The index is not put back as it was, only made right again.
+     *
+     * @param end the address after the keys and fields that a removal has saved
+     * @return how many bytes those are
+     */
+    long undo(long subject, long end) {
+        int slot = (int) subject;
+        long event = subject - slot;
+        if (event == REMOVED) {
+            long bytes = rowBytes - KEY_A;
+            UndoLog.copy(end - bytes, addressToEdit(slot) + KEY_A, bytes);
+            index(slot);
+            size++;
+            return bytes;
+        }
+        if (event == SPLIT) {
+            mergeLastBucket();
+        } else {
+            erase(slot, addressToEdit(slot));
+            size--;
+            slotLimit -= event == TOOK_NEW_SLOT ? 1 : 0;
+        }
+        return 0;
+    }
+
+    /** Takes a record out of the index, and zeroes its row. */
+    private void erase(int slot, long row) {
         long link = getLong(row + LINK);
         Invariant.check(link < 0, "a removed record was in use");
         long bucket = bucketIn(link);
@@ -165,8 +218,6 @@ public final class RecordTable extends Rows {
             clearThree(at);
         }
         clearThree(row);
-        freeSlots.set(slotLimit - 1 - size, slot);
-        size--;
     }
 
     public long keyA(int slot) {
@@ -197,7 +248,7 @@ public final class RecordTable extends Rows {
 
     /** A handle for {@link #setField} too, until the machine returns to its caller. */
     public long edit(int slot) {
-        return addressToEdit(slot) + editRights;
+        return handleToEdit(addressToEdit(slot));
     }
 
     public static long field(long handle, int field) {
@@ -397,7 +448,25 @@ public final class RecordTable extends Rows {
         if (low % SPLITS_FETCHED == 0) {
             fetchForSplits(low);
         }
-        long bucket = buckets.address(low);
+        if (undoLog != null) {
+            undoLog.addForTable(undoNumber, SPLIT);
+        }
+        int waiting = emptyBucket(low);
+        buckets.allocate(++bucketCount);
+        highBit = Integer.highestOneBit(bucketCount);
+        indexAll(waiting);
+    }
+
+    /** The count of buckets is in snapshots, so it must go back too. */
+    private void mergeLastBucket() {
+        int waiting = emptyBucket(--bucketCount);
+        highBit = Integer.highestOneBit(bucketCount);
+        indexAll(waiting);
+    }
+
+    /** Returns the first of its records, which are left in one chain. */
+    private int emptyBucket(int number) {
+        long bucket = buckets.address(number);
         int waiting = Buckets.slot(bucket, Buckets.CHAIN);
         for (int entry = 0; entry < Buckets.CHAIN; entry++) {
             int slot = Buckets.slot(bucket, entry);
@@ -407,9 +476,11 @@ public final class RecordTable extends Rows {
             }
         }
         Buckets.clear(bucket);
-        buckets.allocate(++bucketCount);
-        highBit = Integer.highestOneBit(bucketCount);
-        while (waiting != NONE) {
+        return waiting;
+    }
+
+    private void indexAll(int chain) {
+        for (int waiting = chain; waiting != NONE; ) {
             int slot = waiting;
             waiting = next(slot);
             index(slot);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The storage of an array or a table: endless rows of longs, zero until written. It grows by {@link Chunks}, so nothing is ever
  * moved. Code that uses several fields of a row can find it once, and gets one of the {@link Handles}. Bare addresses stay in this package.
  *
- * <p>During a snapshot a row is saved just before its first write. See {@link FrozenArray}.
+ * <p>During a snapshot a row is saved just before its first write. See {@link FrozenArray}. While an {@link UndoLog} is
+ * recording, what any write replaces goes there too.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // nothing before a fence can throw
 abstract sealed class Rows permits LongArray, RecordTable {
@@ -26,7 +27,7 @@ abstract sealed class Rows permits LongArray, RecordTable {
     final long rowBytes;
     // Added to a row's address, these make its handle.
     final long readRights;
-    final long editRights;
+    private final long editRights;
 
     private final int fields;
     private final int rowShift;
@@ -45,6 +46,10 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     /** So many of the first rows have their chunks, and no snapshot needs them. */
     int writableRows;
+
+    /** Null unless it is recording. */
+    @Nullable
+    UndoLog undoLog;
 
     private @Nullable FrozenArray frozen;
     private long[] savedRows = {};
@@ -107,8 +112,21 @@ abstract sealed class Rows permits LongArray, RecordTable {
     }
 
     final void setWord(long address, long value) {
+        UndoLog recording = undoLog;
+        if (recording != null) {
+            recording.saveWord(address);
+        }
         putLong(address, value);
         Reference.reachabilityFence(this);
+    }
+
+    /** Returns a handle that may write the fields of the row at this address. */
+    final long handleToEdit(long row) {
+        UndoLog recording = undoLog;
+        if (recording != null) {
+            recording.saveFields(row + (long) (width - fields) * Long.BYTES, fields);
+        }
+        return row + editRights;
     }
 
     /** Adds with an overflow check, and returns the sum. */
@@ -120,6 +138,18 @@ abstract sealed class Rows permits LongArray, RecordTable {
 
     long bytes() {
         return (long) chunkCount * chunkWords() * Long.BYTES;
+    }
+
+    /** Whether every word is zero, as it is again once all writes have been undone. */
+    final boolean isBlank() {
+        for (long chunk : chunks) {
+            for (int word = 0; chunk != ZEROS && word < chunkWords(); word++) {
+                if (word(chunk + (long) word * Long.BYTES) != 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     final int chunkRows() {
@@ -147,13 +177,13 @@ abstract sealed class Rows permits LongArray, RecordTable {
         }
     }
 
-    FrozenArray freeze(UndoLog undo) {
+    FrozenArray freeze(SavedRows before) {
         int words = (chunks.length << rowShift) / Long.SIZE;
         if (savedRows.length < words) {
             savedRows = new long[words];
         }
         writableRows = 0;
-        frozen = new FrozenArray(this, chunks.clone(), rowShift, savedRows, undo);
+        frozen = new FrozenArray(this, chunks.clone(), rowShift, savedRows, before);
         return frozen;
     }
 
@@ -173,6 +203,17 @@ abstract sealed class Rows permits LongArray, RecordTable {
                 to.page(id, chunk * chunkPages + page, copy, at);
             }
         }
+    }
+
+    /** For the machine's thread. */
+    void handOverAll(long[] copy, PageSink to) {
+        for (int chunk = 0; chunk < chunks.length; chunk++) {
+            if (isWritten(chunk)) {
+                Chunks.copyOut(chunks[chunk], copy, chunkWords());
+                handOver(chunk, copy, to);
+            }
+        }
+        Reference.reachabilityFence(this);
     }
 
     /** In the form that the compiler can also use as the array's own bounds check. */

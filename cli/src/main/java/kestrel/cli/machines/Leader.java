@@ -1,5 +1,6 @@
 package kestrel.cli.machines;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.funds.FundsMachine;
@@ -14,15 +15,19 @@ import kestrel.state.Leadership;
 import kestrel.state.Memory;
 import org.jspecify.annotations.Nullable;
 
-/** A funds leader in a frame that commits each batch at once. */
+/** A funds leader in a frame in which each batch commits a few batches later. */
 final class Leader implements LeaderContext {
-    final FundsMachine machine = new FundsMachine(new Memory(), 0);
+    private static final int UNCOMMITTED_BATCHES = 4;
+
+    private final Memory memory = new Memory();
+    final FundsMachine machine = new FundsMachine(memory, 0);
     final Encoder body = new Encoder();
     final Encoder replies = new Encoder();
     final List<Encoder> slices;
     long stamp;
     long denied;
 
+    private final ArrayDeque<Long> uncommitted = new ArrayDeque<>();
     private final Leadership leadership;
     private final Decoder in = new Decoder();
     private final int shardCount;
@@ -31,6 +36,7 @@ final class Leader implements LeaderContext {
     Leader(Venue venue) {
         shardCount = venue.listing().shards();
         slices = Stream.generate(Encoder::new).limit(venue.listing().lanes()).toList();
+        memory.undoLog().start(stamp);
         leadership = machine.lead(this);
         leadership.configure(venue);
     }
@@ -45,6 +51,11 @@ final class Leader implements LeaderContext {
         }
         stamp = Stamp.next(stamp, micros += 100, 0);
         leadership.seal(stamp);
+        memory.undoLog().endEntry(stamp);
+        uncommitted.add(stamp);
+        if (uncommitted.size() > UNCOMMITTED_BATCHES) {
+            memory.undoLog().forgetUpTo(uncommitted.removeFirst());
+        }
     }
 
     /** Opens the next batch with these effects. */

@@ -59,7 +59,14 @@ public final class SimCommand implements Runnable {
     @Option(names = "--stops", description = "Have traders place and move stops too.")
     boolean withStops;
 
-    /** Off for the same reason (journal/judging-terms.md). Use it after a change to fees, the self-trade rule or the makers' limits. */
+    /**
+     * It makes some twenty times as many undos, but leaves less time for other faults to meet a working cluster (journal/undo.md). Use it
+     * after a change to elections, or to what funds keeps outside its tables.
+     */
+    @Option(names = "--wrong-elections", description = "Also depose healthy leaders many times a second.")
+    boolean withWrongElections;
+
+    /** Off so that a seed keeps its story (journal/judging-terms.md). Use it after a change to fees, the self-trade rule or the makers' limits. */
     @Option(
             names = "--terms",
             description = "Set fee classes and firms. With --quotes, makers also limit their value across pairs.")
@@ -119,7 +126,7 @@ public final class SimCommand implements Runnable {
                     + (withFix ? " --fix" : "")
                     + (withEverything ? " --everything" : "")
                     + namedFeatures().stream()
-                            .map(feature -> " --" + Words.of(feature))
+                            .map(feature -> " --" + Words.of(feature).replace('_', '-'))
                             .collect(Collectors.joining())
                     + (withSites ? " --sites" : "")
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
@@ -162,6 +169,7 @@ public final class SimCommand implements Runnable {
             case QUOTES -> withQuotes;
             case STOPS -> withStops;
             case TERMS -> withTerms;
+            case WRONG_ELECTIONS -> withWrongElections;
             case RELIST -> withRelist;
             case HALTS, MASS_QUOTES -> false;
         });

@@ -27,9 +27,10 @@ final class SnapshotTaker<M extends StateMachine> {
     private final Runnable onKept;
 
     private SnapshotWriter.@Nullable Job job;
-    /** The end of the log in a snapshot that is written and not yet kept. */
-    private long pendingEnd = -1;
+    /** The end of the log in the job's snapshot. */
+    private long end;
 
+    private boolean isWritten;
     private boolean adding;
     private long stallNanos;
 
@@ -65,9 +66,9 @@ final class SnapshotTaker<M extends StateMachine> {
         schedule.restart(nowNanos, progress);
         SnapshotHeader header = state.header();
         if (isNew(header, files)) {
-            long end = header.output().position();
+            end = header.output().position();
             job = host.snapshotWriter.start(folder, folder.file(WRITING), state, () -> {
-                pendingEnd = end;
+                isWritten = true;
                 stallNanos = host.takeStallNanos();
             });
             host.stalledForSnapshot(sinceNanos);
@@ -82,28 +83,28 @@ final class SnapshotTaker<M extends StateMachine> {
 
     /** Whether a snapshot is written, and waits for {@link #keepIfSettled}. */
     boolean isPending() {
-        return pendingEnd >= 0;
+        return isWritten;
     }
 
     /** The snapshot to fall back on stays the same while it may be the one from which the log has to be repaired. */
     void keepIfSettled(long settled, Log log, Snapshots files, Scrubber scrubber) {
-        if (settled < pendingEnd) {
+        if (settled < end) {
             log.flush();
             return;
         }
         long start = log.start();
-        long end = pendingEnd;
+        long kept = end;
         long nextFallback = files.newestEnd();
         boolean wasWhole = scrubber.isWhole();
         boolean suspect = scrubber.mayRegenerateBefore(nextFallback);
         Supplier<Boolean> add = () -> {
-            boolean intact = end - nextFallback >= tail.bytes() || tail.save(log.segments(), start, end);
+            boolean intact = kept - nextFallback >= tail.bytes() || tail.save(log.segments(), start, kept);
             boolean newDamage = wasWhole && !intact;
             files.add(folder.file(WRITING), !owner.holdsChoices() && (suspect || newDamage));
             return newDamage;
         };
         job = null;
-        pendingEnd = -1;
+        isWritten = false;
         adding = true;
         schedule.finished(host.platform().nanos());
         host.snapshotWorker.submit(add, newDamage -> {
@@ -116,6 +117,10 @@ final class SnapshotTaker<M extends StateMachine> {
         });
     }
 
+    boolean reachesBeyond(long position) {
+        return job != null && end > position;
+    }
+
     void cancel() {
         Invariant.check(owner.isAtRest(), "a snapshot is cancelled only while no other thread has the machine");
         schedule.leaveQueue();
@@ -123,7 +128,7 @@ final class SnapshotTaker<M extends StateMachine> {
             job.cancel();
         }
         job = null;
-        pendingEnd = -1;
+        isWritten = false;
     }
 
     /** How long the latest snapshot held up the process's thread. */

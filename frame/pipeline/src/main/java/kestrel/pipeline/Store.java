@@ -353,6 +353,14 @@ public final class Store<M extends StateMachine> {
         });
     }
 
+    /** Goes before the state is put back to a position. A snapshot that is under way from beyond it is given up, and another taken. */
+    public void forgetStateAfter(long position) {
+        if (taker.reachesBeyond(position)) {
+            taker.cancel();
+            schedule.want();
+        }
+    }
+
     /** Whether that log is still the open one, and reaches back to the state. One that does not is given up. */
     private boolean fits(Restored<M> state, Log opened) {
         if (opened.equals(log) && state.header().output().position() < opened.start()) {

@@ -6,6 +6,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.state.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order log's part in the timers that cancel an account's orders. An absent partition's timers cannot fire while its orders go on
@@ -29,6 +31,13 @@ final class AbsentPartitionTimers {
 
     /** Only remembers answers, since it is asked for each batch of the others. */
     private final Map<Integer, Long> nextDue = new TreeMap<>();
+
+    private final Memory memory;
+
+    AbsentPartitionTimers(Memory memory) {
+        this.memory = memory;
+        memory.afterUndo(nextDue::clear);
+    }
 
     /** From a new leader, which then names all its timers. */
     static void clear(int partition, Encoder out) {
@@ -87,16 +96,20 @@ final class AbsentPartitionTimers {
             int partition = in.count();
             nextDue.remove(partition);
             switch (kind) {
-                case CLEAR -> guards.remove(partition);
+                case CLEAR -> change(guards, partition, null);
                 case GUARD -> {
                     int timer = in.count();
                     Guard guard = new Guard(in.varint(), in.varint());
                     if (speaksFor.test(partition)) {
-                        guardsOf(partition).compute(timer, (_, _) -> guard.timeoutMillis == 0 ? null : guard);
+                        change(guardsOf(partition), timer, guard.timeoutMillis == 0 ? null : guard);
                     }
                 }
-                case AWAY -> awayMillis.put(partition, in.varint());
-                case BACK -> awayMillis.remove(partition, in.varint());
+                case AWAY -> change(awayMillis, partition, in.varint());
+                case BACK -> {
+                    if (in.varint() == awayMillis(partition)) {
+                        change(awayMillis, partition, null);
+                    }
+                }
             }
         }
     }
@@ -110,5 +123,12 @@ final class AbsentPartitionTimers {
 
     private Map<Integer, Guard> guardsOf(int partition) {
         return guards.computeIfAbsent(partition, _ -> new TreeMap<>());
+    }
+
+    /** With no value, it removes the key. */
+    private <V> void change(Map<Integer, V> map, int key, @Nullable V value) {
+        V before = map.get(key);
+        memory.onUndo(() -> map.compute(key, (_, _) -> before));
+        map.compute(key, (_, _) -> value);
     }
 }

@@ -10,11 +10,22 @@ import kestrel.log.Restored;
 import kestrel.log.SnapshotHeader;
 import kestrel.platform.OffloadThread;
 import kestrel.protocol.Venue;
+import kestrel.replication.consensus.ReplicatedLog;
+import kestrel.state.Invariant;
 import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
 import org.jspecify.annotations.Nullable;
 
-/** A member's machine, and the place in the log that it has reached. An offload thread may be applying the entries after that. */
+/**
+ * A member's machine, and the place in the log that it has reached. The offload thread may be applying the entries after that.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The machine holds exactly the log's entries up to {@link #position}, once the offload thread is idle and no batch is open.
+ *   <li>Every entry that it holds beyond the commit can be undone. The memory's {@link kestrel.state.UndoLog} checks that.
+ * </ul>
+ */
 final class AppliedState {
     private static final int PIECES_AHEAD = 2;
 
@@ -37,7 +48,7 @@ final class AppliedState {
         machine = restored.machine();
         memory = restored.memory();
         SnapshotHeader header = restored.header();
-        feedback = new FeedbackCursors(header.inputs());
+        feedback = new FeedbackCursors(header.inputs(), memory);
         reach(header.output().position(), header.output().chain(), header.stamp(), header.epoch(), machine.venue());
         handover = feedback.handover(venue);
     }
@@ -87,12 +98,14 @@ final class AppliedState {
 
     /**
      * Has about {@code bytes} more of the entries before {@code limit} applied. Returns false if the next one cannot be read,
-     * with all before it applied.
+     * with all before it applied. Those after {@code commitStamp} can be undone.
      */
-    boolean apply(Log log, long limit, int bytes) {
-        Applier piece = unused.isEmpty() ? new Applier(machine, feedback) : unused.pop();
+    boolean apply(Log log, long limit, long commitStamp, int bytes) {
+        Applier piece = unused.isEmpty() ? new Applier(machine, feedback, memory.undoLog()) : unused.pop();
         piece.end = givenUpTo();
         piece.chain = running.isEmpty() ? chain : running.getLast().chain;
+        piece.stampBefore = running.isEmpty() ? stamp : running.getLast().stamp;
+        piece.commitStamp = commitStamp;
         long end = Math.min(limit, piece.end + bytes);
         for (Block block; piece.end < end && (block = log.readNow(piece.end, piece.chain)) != null; ) {
             piece.add(entry.read(block, piece.end));
@@ -109,6 +122,22 @@ final class AppliedState {
         }
         hasRoom();
         return read;
+    }
+
+    /** Puts the machine back to the end of a log that has just been cut. */
+    void undoToEndOf(ReplicatedLog log) {
+        offloadThread.drain();
+        hasRoom();
+        Invariant.check(position > log.log.end(), "only entries that the log has dropped are undone");
+        memory.undoLog().undoAfter(log.lastStamp());
+        reach(log.log.end(), log.log.endChain(), log.lastStamp(), log.lastLoggedEpoch(), machine.venue());
+        handover = feedback.handover(venue);
+    }
+
+    /** For a leader whose machine is idle. Returns what it then holds for undoing later entries. */
+    long forgetUndoUpTo(long commitStamp) {
+        memory.undoLog().forgetUpTo(commitStamp);
+        return memory.undoLog().bytes();
     }
 
     /** Records an entry whose effects the machine already has. */

@@ -6,18 +6,24 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Venue;
 import kestrel.state.ReplicatedMachine;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a copy of some entries of the funds log, perhaps on another thread. It is used again once it has ended. */
 final class Applier implements Runnable {
     private final ReplicatedMachine machine;
     private final FeedbackCursors feedback;
+    private final UndoLog undoLog;
     private final Encoder entries = new Encoder();
     private final Decoder reader = new Decoder();
     private final Decoder payload = new Decoder();
     private final BatchReader batch = new BatchReader();
 
     long ticket;
+    /** Of the entry before its first. */
+    long stampBefore;
+    /** The entries after this stamp may yet be dropped. */
+    long commitStamp = Long.MAX_VALUE;
 
     // Of the last entry.
     long end;
@@ -31,7 +37,8 @@ final class Applier implements Runnable {
     @Nullable
     Cursor handover;
 
-    Applier(ReplicatedMachine machine, FeedbackCursors feedback) {
+    Applier(ReplicatedMachine machine, FeedbackCursors feedback, UndoLog undoLog) {
+        this.undoLog = undoLog;
         this.machine = machine;
         this.feedback = feedback;
     }
@@ -50,8 +57,20 @@ final class Applier implements Runnable {
     @Override
     public void run() {
         reader.wrap(entries);
-        while (reader.hasRemaining()) {
-            machine.apply(reader.i64(), batch.read(reader.blob(payload), feedback));
+        undoLog.forgetUpTo(commitStamp);
+        for (long before = stampBefore; reader.hasRemaining(); ) {
+            long next = reader.i64();
+            boolean isFinal = next <= commitStamp;
+            if (isFinal) {
+                undoLog.stop();
+            } else {
+                undoLog.start(before);
+            }
+            machine.apply(next, batch.read(reader.blob(payload), feedback));
+            if (!isFinal) {
+                undoLog.endEntry(next);
+            }
+            before = next;
         }
         entries.clear();
         epoch = batch.epoch();

@@ -17,6 +17,7 @@ import kestrel.state.Heaps;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
 import kestrel.state.ReplicatedMachine;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ final class Decider implements LeaderContext {
     private static final Round.Input[] INPUTS = Round.Input.values();
 
     private final ReplicatedMachine machine;
+    private final UndoLog undoLog;
+    private final FeedbackCursors cursors;
     private final ClusterMemory heapCensus;
     private final boolean needsWitness;
     private final Consumer<Reason> denials;
@@ -61,6 +64,9 @@ final class Decider implements LeaderContext {
             Round first) {
         this.partition = partition;
         machine = state.machine;
+        cursors = state.feedback;
+        undoLog = state.memory.undoLog();
+        undoLog.start(state.stamp());
         this.heapCensus = heapCensus;
         this.needsWitness = needsWitness;
         this.denials = denials;
@@ -83,6 +89,7 @@ final class Decider implements LeaderContext {
 
     void run(Round next) {
         round = next;
+        undoLog.forgetUpTo(round.committedStamp);
         round.awaitsFeedback = false;
         int fruitlessBefore = batch.body.size() - batch.sliceBytes();
         if (round.works && batch.body.isEmpty() && batch.sliceBytes() == 0) {
@@ -111,6 +118,7 @@ final class Decider implements LeaderContext {
         round.witnessErrand = errandLeaves ? witnessErrand : null;
         witnessErrand = errandLeaves ? null : witnessErrand;
         round.venue = machine.venue();
+        round.undoBytes = undoLog.bytes();
         int awaitedBytes = batch.sliceBytes() + replies.size();
         round.openIsAwaited = awaitedBytes > 0 || sealRequested;
         round.openBytes = awaitedBytes + batch.body.size();
@@ -284,12 +292,19 @@ final class Decider implements LeaderContext {
                 results.advance(shard, inputs.i64(), inputs.i32());
                 leadership.onShardProgress(shard, watermark);
             }
-            case CURSOR -> batch.cursor(inputs.count(), inputs.varint(), inputs.i32());
+            case CURSOR -> logCursor(inputs.count(), inputs.varint(), inputs.i32());
+            case DEPENDENCY -> batch.cursor(inputs.count(), inputs.varint(), 0);
         }
+    }
+
+    private void logCursor(int source, long advance, int chain) {
+        batch.cursor(source, advance, chain);
+        cursors.advance(source, advance, chain);
     }
 
     private void seal() {
         leadership.seal(round.stamp);
+        undoLog.endEntry(round.stamp);
         round.recordedCount = leadership.recordedCount();
         batch.moveTo(round.batch.clear());
         round.replies.clear().raw(replies);

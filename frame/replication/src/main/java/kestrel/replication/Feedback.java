@@ -25,7 +25,9 @@ final class Feedback {
     private static final int LONG_ENTRY_BYTES = 16 * 1024;
 
     private final FeedbackReducer reducer;
+    /** As of the last seal that was sent off. The machine's own get there when it runs that round. */
     private final FeedbackCursors logged;
+
     private final String consumer;
     private final int partition;
     private final Upstream[] streams;
@@ -55,7 +57,7 @@ final class Feedback {
     Feedback(Group group, Wiring wiring, AppliedState state, long lastStamp) {
 
         reducer = state.machine.newReducer();
-        logged = state.feedback;
+        logged = new FeedbackCursors(state.feedback.toList());
         partition = group.partition;
         consumer = wiring.feedbackConsumer(partition);
         whole = reducer.needsWholeEntries();

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.log.Cursor;
 import kestrel.protocol.Venue;
+import kestrel.state.Memory;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /** How far a funds partition has taken each shard's log and then the ledger, or how far the order log has taken each partition's. */
@@ -12,10 +14,19 @@ public final class FeedbackCursors {
     private long[] positions = new long[0];
     private int[] chains = new int[0];
 
+    private @Nullable Memory undoneWith;
+    private final UndoLog.Action putBack = this::putBack;
+
     public FeedbackCursors(List<Cursor> cursors) {
         for (int source = 0; source < cursors.size(); source++) {
             advance(source, cursors.get(source).position(), cursors.get(source).chain());
         }
+    }
+
+    /** For the cursors of a machine, which go back with it when entries are undone. */
+    FeedbackCursors(List<Cursor> cursors, Memory memory) {
+        this(cursors);
+        undoneWith = memory;
     }
 
     public long position(int source) {
@@ -40,10 +51,28 @@ public final class FeedbackCursors {
 
     void advance(int source, long bytes, int chain) {
         if (source >= positions.length) {
-            positions = Arrays.copyOf(positions, source + 1);
-            chains = Arrays.copyOf(chains, source + 1);
+            int known = positions.length;
+            if (undoneWith != null) {
+                undoneWith.onUndo(() -> resize(known));
+            }
+            resize(source + 1);
+        }
+        if (undoneWith != null) {
+            undoneWith.onUndo(
+                    putBack, (long) source << Integer.SIZE | Integer.toUnsignedLong(chains[source]), positions[source]);
         }
         positions[source] += bytes;
         chains[source] = chain;
+    }
+
+    private void putBack(long sourceAndChain, long position) {
+        int source = (int) (sourceAndChain >>> Integer.SIZE);
+        positions[source] = position;
+        chains[source] = (int) sourceAndChain;
+    }
+
+    private void resize(int sources) {
+        positions = Arrays.copyOf(positions, sources);
+        chains = Arrays.copyOf(chains, sources);
     }
 }

@@ -72,6 +72,7 @@ public final class FundsReplica extends Replica<Sequencer> {
             Archive archive) {
         super(host, leaders, condition, guard, site, partition, machines, archive);
         publisher = new VenuePublisher(leaders, site);
+        afterUndo(publisher::forgetState);
         clock = new VenueClock(
                 host.mesh(),
                 group.peers.stream().map(Group.Peer::link).toList(),
@@ -225,7 +226,7 @@ public final class FundsReplica extends Replica<Sequencer> {
     @Override
     public void onLoaded(Restored<ReplicatedMachine> restored) {
         super.onLoaded(restored);
-        publisher.onStateLoaded();
+        publisher.forgetState();
     }
 
     @Override

@@ -44,7 +44,7 @@ final class LogPlayer {
             dueAt = nowNanos + GAP_NANOS;
             bytes = Math.max(bytes, 2 * Backlog.LARGE_BYTES);
         }
-        if (!state.apply(log.log, limit, bytes)) {
+        if (!state.apply(log.log, limit, log.commitStamp(), bytes)) {
             repair(state.position(), log.commit());
             return Agent.IDLE;
         }

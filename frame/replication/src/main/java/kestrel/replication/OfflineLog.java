@@ -35,7 +35,7 @@ public final class OfflineLog {
     /** Replays what has been added to the log. */
     public void catchUp() {
         while (state.position() < log.end()) {
-            if (!state.apply(log, log.end(), PIECE_BYTES)) {
+            if (!state.apply(log, log.end(), Long.MAX_VALUE, PIECE_BYTES)) {
                 throw new MalformedException("the funds log cannot be read at position " + state.position());
             }
         }

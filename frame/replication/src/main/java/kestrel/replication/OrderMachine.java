@@ -1,7 +1,6 @@
 package kestrel.replication;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import kestrel.log.Folder;
 import kestrel.log.Log;
@@ -14,7 +13,9 @@ import kestrel.state.FeedbackReducer;
 import kestrel.state.Invariant;
 import kestrel.state.LeaderContext;
 import kestrel.state.Leadership;
+import kestrel.state.Memory;
 import kestrel.state.ReplicatedMachine;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class OrderMachine implements ReplicatedMachine {
     static final long FIRST_STAMP = Stamp.next(0, 0, 0);
 
-    final AbsentPartitionTimers absences = new AbsentPartitionTimers();
+    final AbsentPartitionTimers absences;
+    private final Memory memory;
     private final List<Long> lastStamps = new ArrayList<>();
     /** Of the last restore's first entry. */
     private long historyStamp;
+
+    private final UndoLog.Action putBackStamp = (source, stamp) -> lastStamps.set((int) source, stamp);
+
+    /** It has no tables, and uses the memory only to have entries undone. */
+    public OrderMachine(Memory memory) {
+        this.memory = memory;
+        absences = new AbsentPartitionTimers(memory);
+    }
 
     /** Writes the first entry of an order log, which is the same in every venue. */
     public static void begin(Folder logFolder) {
@@ -89,6 +99,8 @@ public final class OrderMachine implements ReplicatedMachine {
     @Override
     public void apply(long stamp, Batch batch) {
         if (batch.beginsHistory()) {
+            long before = historyStamp;
+            memory.onUndo(() -> historyStamp = before);
             historyStamp = stamp;
         }
         Decoder body = batch.body();
@@ -97,8 +109,12 @@ public final class OrderMachine implements ReplicatedMachine {
         }
         List<Long> ordered = batchStamps(body);
         body.skip(body.count());
-        lastStamps.addAll(Collections.nCopies(body.count() - lastStamps.size(), 0L));
+        for (int sources = body.count(); lastStamps.size() < sources; ) {
+            memory.onUndo(lastStamps::removeLast);
+            lastStamps.add(0L);
+        }
         for (long batchStamp : ordered) {
+            memory.onUndo(putBackStamp, Stamp.partition(batchStamp), lastStamps.get(Stamp.partition(batchStamp)));
             Invariant.check(
                     batchStamp > lastStamps.set(Stamp.partition(batchStamp), batchStamp) && batchStamp <= stamp,
                     "a batch is ordered once, and not before its own stamp");

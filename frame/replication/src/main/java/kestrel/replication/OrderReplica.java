@@ -37,7 +37,7 @@ public final class OrderReplica extends Replica<Orderer> {
 
     public OrderReplica(
             Host host, Leaders leaders, Condition condition, SupersededGuard guard, SiteSpec site, Archive archive) {
-        super(host, leaders, condition, guard, site, ClusterSpec.ORDER, _ -> new OrderMachine(), archive);
+        super(host, leaders, condition, guard, site, ClusterSpec.ORDER, OrderMachine::new, archive);
         founding = new OrderFounding(group, leaders);
         pins = new PinKeeper(group, () -> archiveScope = null);
         host.mesh().on(MessageType.ORDER_SOURCE, (from, message) -> {

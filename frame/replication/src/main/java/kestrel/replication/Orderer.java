@@ -96,6 +96,7 @@ final class Orderer implements LogAuthor {
         this.wiring = wiring;
         this.askers = askers;
         machine = (OrderMachine) state.machine;
+        state.memory.undoLog().start(state.stamp());
         sourceCount = machine.sources();
         entry = new BatchWriter(wiring.venue().listing().lanes());
         openNewSources();
@@ -323,6 +324,8 @@ final class Orderer implements LogAuthor {
         Encoder whole = entry.finish(epoch, log.log.end() - log.commit());
         log.append(stamp, payload.wrap(whole));
         machine.apply(stamp, batch.read(payload.wrap(whole), state.feedback));
+        state.memory.undoLog().endEntry(stamp);
+        state.memory.undoLog().forgetUpTo(log.commitStamp());
         state.reach(log.log.end(), log.log.endChain(), stamp, epoch, null);
         openNewSources();
     }

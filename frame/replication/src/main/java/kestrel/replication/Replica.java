@@ -1,5 +1,6 @@
 package kestrel.replication;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -100,6 +101,7 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
     /** Whether the guard and the site's lease let the member take part in this turn. */
     boolean admitted;
 
+    private final List<Runnable> undoListeners = new ArrayList<>();
     private MemberRole<A> role;
     private long movesAsStandby;
     private boolean leaving;
@@ -202,6 +204,11 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
     /** Whether it has been elected, and decides what the log holds. */
     public final boolean leads() {
         return role instanceof Leader;
+    }
+
+    /** Has this run whenever entries have been undone, while the state is at the end of the log. */
+    public final void afterUndo(Runnable listener) {
+        undoListeners.add(listener);
     }
 
     final MemberRole<A> role() {
@@ -633,14 +640,21 @@ public abstract sealed class Replica<A extends LogAuthor> implements Source, Sto
         return !leaving && !group.mayStop && state != null && visible() - state.position() < SERVES_WITHIN_BYTES;
     }
 
+    /** Only a new leader's entries cut the log. Until then a deposed leader keeps its state, since its entries may yet commit. */
     private void onTruncated(long position) {
         group.reached(RarePath.LOG_TRUNCATED);
-        if (state != null && state.givenUpTo() > position) {
-            group.reached(RarePath.STATE_RELOADED);
-            group.note("entries that it had applied did not commit; loading its state again");
-            dropState();
-            store.reloadState(this::onLoaded);
+        if (state == null || state.givenUpTo() <= position) {
+            return;
         }
+        long startNanos = group.host.platform().nanos();
+        long bytes = state.givenUpTo() - position;
+        group.offloadThread.drain();
+        store.forgetStateAfter(position);
+        state.undoToEndOf(Objects.requireNonNull(log));
+        group.reached(RarePath.ENTRIES_UNDONE);
+        group.note("undid " + bytes + " bytes of entries that did not commit, in "
+                + (group.host.platform().nanos() - startNanos) / 1000 + " microseconds");
+        undoListeners.forEach(Runnable::run);
     }
 
     /** The store then cancels its snapshot, which changes the machine's memory. */

@@ -23,7 +23,8 @@ final class Round {
         ORIGIN_CLOSED,
         EFFECTS,
         SHARD_PROGRESS,
-        CURSOR
+        CURSOR,
+        DEPENDENCY
     }
 
     /** As the stamp of a round that leaves the batch open. */
@@ -91,6 +92,9 @@ final class Round {
     /** What it added to the batch's body, less what it sent to the lanes, as a cancel does. */
     int fruitlessBytes;
 
+    /** What the machine then held for undoing batches that had not committed. */
+    long undoBytes;
+
     // The batch that it sealed, without its header.
     final Encoder batch = new Encoder(4096);
     final Encoder replies = new Encoder();
@@ -127,7 +131,7 @@ final class Round {
     }
 
     void rely(PartitionDependencies on, long upToStamp) {
-        cursor(on.source(), upToStamp, 0);
+        inputs.code(Input.DEPENDENCY).varint(on.source()).varint(upToStamp);
     }
 
     private static void copy(Decoder bytes, Encoder to) {

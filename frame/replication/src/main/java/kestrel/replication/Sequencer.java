@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Only this appends to the log, and each batch follows the entry that the state had reached.
+ *   <li>Requests wait while what could be undone exceeds its bound, and are refused if they cannot wait.
  *   <li>No consumer has more of the log than a leader that still commits.
  *   <li>Once it is closed, every change that the machine has made is in the log.
  * </ul>
@@ -47,6 +48,9 @@ final class Sequencer implements LogAuthor {
     private static final long FEEDBACK_WAIT_NANOS = 2_000_000;
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    /** Some 100,000 requests. It bounds the memory and the time of an undo (journal/undo.md). */
+    private static final long MAX_UNDO_BYTES = 32 << 20;
+
     private static final long WORK_NANOS = 20_000_000;
     /** So that the machine has its next round while this thread deals with the last. */
     private static final int ROUNDS_AHEAD = 2;
@@ -90,6 +94,7 @@ final class Sequencer implements LogAuthor {
     private Round filling = new Round();
     private Wiring wiring;
     private Venue decidedVenue;
+    private long undoBytes;
     private long workAt;
     private long rounds;
     private boolean isRationed;
@@ -276,6 +281,9 @@ final class Sequencer implements LogAuthor {
         if (isMachineFed()) {
             return Agent.IDLE;
         }
+        if (awaitsCommits()) {
+            return running.isEmpty() ? sealAt() : Agent.IDLE;
+        }
         long requestsDue =
                 isRationed ? Math.min(holdsDue, rations.dueAtNanos()) : inbox.isEmpty() ? Agent.IDLE : nowNanos;
         long due = Math.min(requestsDue, Math.min(running.isEmpty() ? workAt : Agent.IDLE, sealAt()));
@@ -305,7 +313,7 @@ final class Sequencer implements LogAuthor {
         if (courier.hasReport() || (awaitsReceipt && orderWatch.receipt().stamp() != receiptStamp)) {
             workAt = Math.min(workAt, nowNanos);
         }
-        if (isMachineFed() || nowNanos < nextRoundAt()) {
+        if (isMachineFed() || awaitsCommits() || nowNanos < nextRoundAt()) {
             return;
         }
         if (!isRationed) {
@@ -326,6 +334,13 @@ final class Sequencer implements LogAuthor {
             sendOff(true, nowNanos);
         }
         workAt = more ? nowNanos : workAt;
+    }
+
+    private boolean awaitsCommits() {
+        if (undoBytes > MAX_UNDO_BYTES && running.isEmpty()) {
+            undoBytes = state.forgetUndoUpTo(log.commitStamp());
+        }
+        return undoBytes > MAX_UNDO_BYTES;
     }
 
     /** Nothing is queued behind long feedback until requests can use their share, or later ones would wait for two such rounds. */
@@ -487,7 +502,9 @@ final class Sequencer implements LogAuthor {
         long saved = Math.min(log.commit(), log.log.durable());
         round.pressure = census.isShortOfDisk()
                 ? Reason.DISK_FULL
-                : log.log.end() - saved > MAX_UNCOMMITTED_BYTES ? Reason.OVERLOADED : null;
+                : log.log.end() - saved > MAX_UNCOMMITTED_BYTES || undoBytes > MAX_UNDO_BYTES
+                        ? Reason.OVERLOADED
+                        : null;
         return round;
     }
 
@@ -500,6 +517,7 @@ final class Sequencer implements LogAuthor {
         while (!running.isEmpty() && offloadThread.hasEnded(running.getFirst().ticket)) {
             Round round = running.removeFirst();
             decidedVenue = Objects.requireNonNull(round.venue);
+            undoBytes = round.undoBytes;
             if (round.stamp != Round.NO_SEAL) {
                 append(round);
             }

@@ -25,10 +25,12 @@ public final class StoredVenue {
     public static @Nullable Venue read(
             Folder snapshots, Folder log, Function<Memory, ReplicatedMachine> machines, Consumer<String> onDamage) {
         Restored<ReplicatedMachine> loaded = new Snapshots(snapshots, onDamage).loadNewest(machines, _ -> {});
-        ReplicatedMachine machine = loaded == null ? machines.apply(new Memory()) : loaded.machine();
+        Memory memory = loaded == null ? new Memory() : loaded.memory();
+        ReplicatedMachine machine = loaded == null ? machines.apply(memory) : loaded.machine();
         Applier applier = new Applier(
                 machine,
-                new FeedbackCursors(loaded == null ? List.of() : loaded.header().inputs()));
+                new FeedbackCursors(loaded == null ? List.of() : loaded.header().inputs()),
+                memory.undoLog());
         Segments segments = new Segments(log);
         Block block = new Block(BLOCK_BYTES);
         Entry entry = new Entry();

@@ -26,7 +26,8 @@ final class VenuePublisher {
         foundCommit = commit;
     }
 
-    void onStateLoaded() {
+    /** For a state that has been loaded or undone. Its next version may have the number of one that was dropped. */
+    void forgetState() {
         version = -1;
     }
 

@@ -217,7 +217,7 @@ public final class FileDump {
                         stamp(header.stamp()),
                         header.inputs().stream().map(Cursor::position).toList()));
         if (service.equals(ServiceNames.ORDER)) {
-            SnapshotFile.load(folder, name, _ -> new OrderMachine())
+            SnapshotFile.load(folder, name, OrderMachine::new)
                     .machine()
                     .lastStamps()
                     .forEach(last -> lines.accept("ordered " + stamp(last)));

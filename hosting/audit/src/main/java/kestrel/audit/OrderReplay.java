@@ -39,7 +39,7 @@ final class OrderReplay implements AutoCloseable {
                         ServiceNames.ORDER,
                         List.of(),
                         SnapshotHeader::input,
-                        _ -> new OrderMachine())) {
+                        OrderMachine::new)) {
             OrderMachine machine = replay.state.machine();
             FeedbackCursors cursors = new FeedbackCursors(replay.state.header().inputs());
             BatchReader entry = new BatchReader();

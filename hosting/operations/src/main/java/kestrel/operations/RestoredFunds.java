@@ -83,7 +83,7 @@ final class RestoredFunds implements AutoCloseable {
         String member = folder.spec().members(ClusterSpec.ORDER).getFirst();
         manifest.orderPart()
                 .ifPresent(part -> LogFiles.copyService(backup, part.service(), folder.dataDir(member), 0, spec.id()));
-        open(ServiceNames.ORDER, member, _ -> new OrderMachine());
+        open(ServiceNames.ORDER, member, OrderMachine::new);
         if (reach.stretches().containsKey(ClusterSpec.ORDER)) {
             extend(logs.size() - 1, ClusterSpec.ORDER, reach.stamp());
         }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.funds.balances.Balances;
 import kestrel.funds.changes.Recorder;
@@ -71,6 +72,7 @@ import kestrel.protocol.payout.Payout;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
+import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
@@ -82,6 +84,10 @@ import org.jspecify.annotations.Nullable;
  * ({@link Recorder}) and its followers ({@link Replayer}) make the same calls in the same order.
  */
 public final class FundsState {
+    // The fields of {@link #shardCounts}.
+    private static final int PLACES = 0;
+    private static final int NOTES = 1;
+
     public final int partition;
     public final Rules rules;
     public final CallCounts callCounts;
@@ -128,10 +134,9 @@ public final class FundsState {
     private int[] nameCodes = {};
     private @Nullable Listing listing;
 
-    /** By shard. It is no part of the replicated state. */
-    private int[] orderCounts = {};
-
-    private int[] noteCounts = {};
+    /** By shard, its open orders' places and their notes. */
+    private final LongArray shardCounts;
+    /** The sum of the shards' places. */
     private int places;
 
     /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
@@ -175,6 +180,9 @@ public final class FundsState {
         balanceShares = new BalanceShares(memory.addedIn(Rulebook.V0_6_0), balances, shares);
         stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
         callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
+        shardCounts = memory.newDerivedArray(NOTES + 1);
+        memory.afterUndo(() -> places =
+                IntStream.range(0, listing().shards()).map(this::ordersOn).sum());
         actsFor = partition;
     }
 
@@ -274,12 +282,12 @@ public final class FundsState {
 
     /** As {@link #places}, of one shard. Those in flight are included. */
     public int ordersOn(int shard) {
-        return orderCounts[shard];
+        return (int) shardCounts.get(shard, PLACES);
     }
 
     /** Of those, the ones that are tracked or expire. */
     public int notesOn(int shard) {
-        return noteCounts[shard];
+        return (int) shardCounts.get(shard, NOTES);
     }
 
     public @Nullable Receipt receiptOfQuote(long account, long clientOrderId, int pair) {
@@ -300,7 +308,8 @@ public final class FundsState {
 
     /** Leaves the memory alone, as a load must. */
     void setVenue(Venue next) {
-        if (venue == null) {
+        boolean isFirst = venue == null;
+        if (isFirst) {
             receipts.file.buildIndex(next.digestOfKeys());
         }
         venue = next;
@@ -322,13 +331,11 @@ public final class FundsState {
                 .mapToInt(pair -> UnlistedPair.code(pair.name()))
                 .sorted()
                 .toArray();
-        if (orderCounts.length == 0) {
-            orderCounts = new int[listing.shards()];
-            noteCounts = new int[listing.shards()];
+        if (isFirst) {
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
                     countPlaces(pairOf(order).shard(), orders.places(order));
-                    noteCounts[pairOf(order).shard()] += orders.hasNote(order) ? 1 : 0;
+                    shardCounts.add(pairOf(order).shard(), NOTES, orders.hasNote(order) ? 1 : 0);
                     shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
             }
@@ -349,6 +356,15 @@ public final class FundsState {
     }
 
     public void configure(Venue next) {
+        Venue before = venue;
+        int actedFor = actsFor;
+        memory.onUndo(() -> {
+            if (before == null) {
+                throw Invariant.broken("the first entry is in every member's log, so it is never undone");
+            }
+            setVenue(before);
+            actsFor = actedFor;
+        });
         if (venue == null) {
             memory.salt(next.digestOfKeys());
         } else {
@@ -572,7 +588,7 @@ public final class FundsState {
         shares.onEnded(order, shard, noted);
         if (noted) {
             notes.remove(noteOf(order));
-            noteCounts[shard]--;
+            shardCounts.add(shard, NOTES, -1);
             dropExpiry(order);
         }
         if (filled > 0) {
@@ -778,7 +794,7 @@ public final class FundsState {
         }
         if (order != NONE && orders.hasNote(order)) {
             notes.add(request);
-            noteCounts[pairOf(order).shard()]++;
+            shardCounts.add(pairOf(order).shard(), NOTES, 1);
             if (orders.expires(order)) {
                 expiries.set(request.account, request.clientOrderId, request.expiresAt());
             }
@@ -786,7 +802,7 @@ public final class FundsState {
     }
 
     private void countPlaces(int shard, int count) {
-        orderCounts[shard] += count;
+        shardCounts.add(shard, PLACES, count);
         places += count;
     }
 

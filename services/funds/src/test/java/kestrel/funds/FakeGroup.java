@@ -2,13 +2,10 @@ package kestrel.funds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -27,9 +24,11 @@ import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
 import kestrel.state.ReplicatedMachine;
 import kestrel.state.RetiredBatches;
+import kestrel.state.StateBytes;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
-/** The frame of one partition: a leader, and a follower that applies each batch as it is sealed. */
+/** The frame of one partition: a leader, and a follower that applies each batch as it is sealed, undoes it, and applies it again. */
 final class FakeGroup implements LeaderContext {
     boolean needsWitness;
     FakeWitness witness = new FakeWitness();
@@ -125,10 +124,14 @@ final class FakeGroup implements LeaderContext {
     /** Commits the open batch, and returns its slices. */
     List<byte[]> seal(long stamp, Consumer<byte[]> gateway) {
         leadership.seal(stamp);
-        lastStamp = stamp;
         List<byte[]> sealed = slices.stream().map(Encoder::toArray).toList();
-        Sealed batch = new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body));
-        follower.machine.apply(stamp, batch);
+        Runnable apply = () -> follower.machine.apply(
+                stamp, new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body)));
+        if (follower.machine.venue() != null) {
+            applyAndUndo(apply, stamp);
+        }
+        apply.run();
+        lastStamp = stamp;
         bodyBytes += body.size();
         written.update(body.array(), 0, body.size());
         Stream.concat(sealed.stream(), replies.stream()).forEach(written::update);
@@ -136,6 +139,26 @@ final class FakeGroup implements LeaderContext {
         replies.forEach(gateway);
         dropOpenBatch();
         return sealed;
+    }
+
+    /** What an undo misses in the tables, or in a count or an index, shows when the follower goes on. The rest is compared here. */
+    private void applyAndUndo(Runnable apply, long stamp) {
+        byte[] before = saved(follower);
+        UndoLog undoLog = follower.memory.undoLog();
+        undoLog.start(lastStamp);
+        apply.run();
+        undoLog.endEntry(stamp);
+        undoLog.undoAfter(lastStamp);
+        undoLog.stop();
+        assertThat(saved(follower))
+                .as("the state outside the tables, after an undo")
+                .isEqualTo(before);
+    }
+
+    private static byte[] saved(Copy copy) {
+        Encoder out = new Encoder();
+        copy.machine.save(out);
+        return out.toArray();
     }
 
     /** The leader dies with its open batch. The follower takes over, and a new one starts from its snapshot. */
@@ -175,9 +198,13 @@ final class FakeGroup implements LeaderContext {
     }
 
     void assertCopiesEqual() {
-        assertThat(contents(follower).equals(contents(leader)))
-                .as("the follower's pages equal the leader's")
-                .isTrue();
+        assertThat(new StateBytes(follower.memory, follower.machine)
+                        .differencesFrom(new StateBytes(leader.memory, leader.machine)))
+                .as("where the follower differs from the leader")
+                .isEmpty();
+        for (int shard = 0; shard < slices.size() - 1; shard++) {
+            assertThat(counts(follower, shard)).isEqualTo(counts(leader, shard));
+        }
     }
 
     @Override
@@ -287,16 +314,9 @@ final class FakeGroup implements LeaderContext {
                 new FundsMachine(memory, partition, limits, (id, stamp, answer) -> ledger.find(id, stamp, answer)));
     }
 
-    private static Map<String, Object> contents(Copy copy) {
-        Map<String, Object> contents = new TreeMap<>();
-        Encoder small = new Encoder();
-        copy.memory
-                .startCapture(small)
-                .sweep((array, page, words, offset) -> contents.put(
-                        array + "/" + page,
-                        LongBuffer.wrap(Arrays.copyOfRange(words, offset, offset + LongArray.PAGE_WORDS))));
-        copy.machine.save(small);
-        contents.put("small", Arrays.toString(small.toArray()));
-        return contents;
+    /** No snapshot holds these. */
+    private static List<Integer> counts(Copy copy, int shard) {
+        FundsState state = copy.machine.state();
+        return List.of(state.places(), state.ordersOn(shard), state.notesOn(shard));
     }
 }

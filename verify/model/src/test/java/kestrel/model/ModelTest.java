@@ -142,6 +142,19 @@ class ModelTest {
         check("order " + without, COUNTEREXAMPLE);
     }
 
+    @Test
+    void anUndoLeavesWhatAReloadWouldAndNothingUndoneHasGotOut() throws IOException, InterruptedException {
+        check("undo", SAFE);
+        check("undo FIND_UNDO", COUNTEREXAMPLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CUT_WHEN_DEPOSED", "FORGET_WHEN_SYNCED", "TAIL_NOT_RECORDED", "SNAPSHOT_OUTLIVES_UNDO", "ANSWER_WHEN_APPLIED"})
+    void eachRuleOfUndoIsNeeded(String without) throws IOException, InterruptedException {
+        check("undo " + without, COUNTEREXAMPLE);
+    }
+
     private static void check(String options, int expected) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("./check"));
         command.addAll(List.of(options.split(" ", -1)));

@@ -26,9 +26,9 @@ public class SnapshotRace {
     public SnapshotRace() {
         LongArray.setField(row, 0, 1);
         LongArray.setField(row, LAST, 2);
-        UndoLog undo = new UndoLog();
+        SavedRows undo = new SavedRows();
         // Making its first block would keep the machine out of the race.
-        undo.add(chunk, 0, 1, UndoLog.END);
+        undo.add(chunk, 0, 1, SavedRows.END);
         undo.clear();
         frozen = new FrozenArray(SHAPE, new long[] {chunk}, ROW_SHIFT, new long[1], undo);
     }

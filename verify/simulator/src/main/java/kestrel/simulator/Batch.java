@@ -97,7 +97,7 @@ public final class Batch {
 
     public List<RarePath> missedPaths() {
         return Arrays.stream(RarePath.values())
-                .filter(path -> !rarePaths.containsKey(path))
+                .filter(path -> path != RarePath.STATE_RELOADED && !rarePaths.containsKey(path))
                 .toList();
     }
 

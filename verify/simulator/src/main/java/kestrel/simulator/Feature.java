@@ -3,7 +3,7 @@ package kestrel.simulator;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** What a run may add to its traffic. Each is off unless asked for, so that a seed keeps its story. */
+/** What a run may add to its traffic or its storm. Each is off unless asked for, so that a seed keeps its story. */
 public enum Feature {
     /** Pairs have breakers that the traffic trips, and an operator holds auctions. */
     AUCTIONS,
@@ -18,10 +18,12 @@ public enum Feature {
     /** An operator sets fee classes and firms. With quotes, makers also limit their value across pairs. */
     TERMS,
     /** An operator relists pairs, and delists them for a while. */
-    RELIST;
+    RELIST,
+    /** Healthy leaders are deposed many times a second. */
+    WRONG_ELECTIONS;
 
-    /** All of them. The quotes come from the FIX sessions if there are any, and otherwise from the traders. */
+    /** All of the traffic. The quotes come from the FIX sessions if there are any, and otherwise from the traders. */
     public static Set<Feature> all(boolean withFix) {
-        return EnumSet.complementOf(EnumSet.of(withFix ? QUOTES : MASS_QUOTES));
+        return EnumSet.complementOf(EnumSet.of(withFix ? QUOTES : MASS_QUOTES, WRONG_ELECTIONS));
     }
 }

@@ -21,6 +21,7 @@ import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Stamp;
+import kestrel.replication.Replica;
 import kestrel.replication.site.SiteSpec;
 import kestrel.replication.watch.ArchiveMark;
 
@@ -51,6 +52,11 @@ public final class NodeProgram implements Program {
                 launch.archive(),
                 ArchiveMark.NONE,
                 quirks);
+        for (Source source : node.sources()) {
+            if (source instanceof Replica<?> replica) {
+                UndoCheck.watch(replica, launch, platform);
+            }
+        }
     }
 
     @Override

@@ -70,6 +70,7 @@ public final class Run {
     private final Clerk clerk;
     private final @Nullable Grower grower;
     private final @Nullable Upgrader upgrader;
+    private final @Nullable WrongElections elections;
     private final boolean usesControls;
     private @Nullable FixFirms fix;
     private @Nullable Onlooker onlooker;
@@ -143,6 +144,7 @@ public final class Run {
         ward = new DegradationInjector(seed, world, scenario, cluster, evidence);
         operator = new Operator(seed, world, scenario, cluster, treasurer);
         clerk = new Clerk(seed, world, scenario, cluster, treasurer, evidence, controls);
+        elections = controls.has(Feature.WRONG_ELECTIONS) ? new WrongElections(world, cluster) : null;
         usesControls = controls.used();
         massQuotes = controls.has(Feature.MASS_QUOTES);
     }
@@ -189,6 +191,15 @@ public final class Run {
     /** The seed's cluster and traffic, with a drill in place of the storm. An odd seed gives each host its own archive. */
     static Result ofDrill(long seed, Drill drill, @Nullable Trace trace) {
         Run run = new Run(seed, 0, Controls.draw(seed), new Plot(false, seed % 2 != 0, drill, false, List.of()), trace);
+        run.stormless = true;
+        return run.play();
+    }
+
+    /** The seed's cluster with all kinds of traffic, and wrong elections in place of the storm. */
+    static Result ofWrongElections(long seed, @Nullable Trace trace) {
+        Set<Feature> features = Feature.all(false);
+        features.add(Feature.WRONG_ELECTIONS);
+        Run run = new Run(seed, 0, Controls.draw(seed).with(features), Plot.PLAIN, trace);
         run.stormless = true;
         return run.play();
     }
@@ -316,8 +327,14 @@ public final class Run {
         if (upgrader != null) {
             upgrader.start(scenario.storm());
         }
+        if (elections != null) {
+            elections.start();
+        }
         world.runFor(scenario.storm());
         storm.stop();
+        if (elections != null) {
+            elections.stop();
+        }
         operator.stop();
         clerk.stop();
         if (grower != null) {

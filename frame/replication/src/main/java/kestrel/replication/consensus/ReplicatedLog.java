@@ -17,7 +17,10 @@ public final class ReplicatedLog {
         long end;
         int chain;
         long stamp;
+        /** Zero for another site's entry. */
         long epoch;
+
+        long loggedEpoch;
     }
 
     public final Log log;
@@ -47,12 +50,7 @@ public final class ReplicatedLog {
         this.firstTerm = firstTerm;
         this.log = log;
         this.onTruncated = onTruncated;
-        fill(
-                marks[0],
-                from.output().position(),
-                from.output().chain(),
-                from.stamp(),
-                isOwn(from.epoch()) ? from.epoch() : 0);
+        fill(marks[0], from.output().position(), from.output().chain(), from.stamp(), from.epoch());
         lastSlicesStamp = from.stamp();
         while (last().end < log.end()) {
             Block block = log.readNow(last().end, last().chain);
@@ -86,6 +84,11 @@ public final class ReplicatedLog {
 
     public long lastStamp() {
         return last().stamp;
+    }
+
+    /** As the last entry has it, even if that is another site's. */
+    public long lastLoggedEpoch() {
+        return last().loggedEpoch;
     }
 
     /** No later entry has anything for a lane. It may be that of an entry which has been dropped. */
@@ -209,7 +212,7 @@ public final class ReplicatedLog {
             marks = larger;
             first = 0;
         }
-        fill(at(count++), end, chain, stamp, isOwn(epoch) ? epoch : 0);
+        fill(at(count++), end, chain, stamp, epoch);
         commitTo(isOwn(epoch) ? knownCommit : 0);
     }
 
@@ -248,11 +251,12 @@ public final class ReplicatedLog {
         return at(count - 1);
     }
 
-    private static void fill(Mark mark, long end, int chain, long stamp, long epoch) {
+    private void fill(Mark mark, long end, int chain, long stamp, long epoch) {
         mark.end = end;
         mark.chain = chain;
         mark.stamp = stamp;
-        mark.epoch = epoch;
+        mark.epoch = isOwn(epoch) ? epoch : 0;
+        mark.loggedEpoch = epoch;
     }
 
     private static Mark[] newMarks(int size) {

@@ -58,6 +58,7 @@ public final class Balances {
         accounts = memory.newTable(FIRST_BALANCE + 1);
         netDeposits = memory.newArray();
         carries = new Carries(memory);
+        memory.afterUndo(() -> Arrays.fill(feeSlots, NONE));
         addedRoom = memory.addedIn(Rulebook.V0_5).newArray();
         credits = memory.addedIn(Rulebook.V0_5).newArray();
         earlierUnsettled = memory.addedIn(Rulebook.V0_5).newArray();

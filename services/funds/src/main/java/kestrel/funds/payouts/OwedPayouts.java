@@ -32,9 +32,11 @@ public final class OwedPayouts {
     private final Map<String, Integer> countsByReference = new HashMap<>();
     private final RecordTable bookedBatches;
     private final RecordTable bookedRows;
+    private final Memory memory;
     private long lastSerial;
 
     OwedPayouts(Memory memory) {
+        this.memory = memory;
         bookedBatches = memory.addedIn(Rulebook.V0_7).newTable(CONTENTS + 1);
         bookedRows = memory.addedIn(Rulebook.V0_7).newTable(ACCOUNT + 1);
     }
@@ -64,11 +66,12 @@ public final class OwedPayouts {
     }
 
     void add(Payout payout) {
+        memory.onUndo(() -> remove(lastSerial--));
         put(++lastSerial, payout);
     }
 
     public Payout book(long serial) {
-        Payout payout = remove(serial);
+        Payout payout = end(serial);
         Digest reference = Digest.of(payout.source().reference());
         bookedBatches.set(
                 bookedBatches.findOrInsert(reference.high(), reference.low()),
@@ -84,7 +87,7 @@ public final class OwedPayouts {
                 .filter(entry -> !accounts.test(entry.getValue().account()))
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(this::remove);
+                .forEach(this::end);
     }
 
     boolean wasNeverUsed() {
@@ -99,6 +102,12 @@ public final class OwedPayouts {
     void load(Decoder in) {
         lastSerial = in.varint();
         Payout.readAll(in).forEach(payout -> put(in.varint(), payout));
+    }
+
+    private Payout end(long serial) {
+        Payout payout = remove(serial);
+        memory.onUndo(() -> put(serial, payout));
+        return payout;
     }
 
     private void put(long serial, Payout payout) {

@@ -2,7 +2,6 @@ package kestrel.funds.payouts;
 
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -22,6 +21,7 @@ import kestrel.protocol.payout.PayoutRecord.Paid;
 import kestrel.protocol.payout.PayoutWitness;
 import kestrel.state.Invariant;
 import kestrel.state.Memory;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,20 +35,25 @@ public final class PayoutState {
 
     public final OwedPayouts owed;
 
-    /** Oldest first. Both halves of a split keep all of them, and whichever is first records them. */
-    private final LinkedHashMap<TransferId, Payout> unrecorded = new LinkedHashMap<>();
+    /** Both halves of a split keep all of them, and whichever is first records them. */
+    private final UnrecordedPayouts unrecorded;
+
+    private final Memory memory;
 
     private PayoutCursor cursor = PayoutCursor.NONE;
     private Claim lastClaim = NO_CLAIM;
     private boolean isContradicted;
     private long transferCount;
+    private final UndoLog.Action uncount = (_, _) -> transferCount--;
 
     // From the venue.
     private long history;
     private boolean hasWitness;
 
     public PayoutState(Memory memory) {
+        this.memory = memory;
         owed = new OwedPayouts(memory);
+        unrecorded = new UnrecordedPayouts(memory);
     }
 
     /** Whether another history has paid, or may yet pay, what this partition has not read of. */
@@ -66,9 +71,7 @@ public final class PayoutState {
 
     /** See {@link kestrel.state.Leadership#recordedCount}. */
     public long recordedCount() {
-        return unrecorded.isEmpty()
-                ? transferCount
-                : unrecorded.firstEntry().getKey().count() - 1;
+        return unrecorded.isEmpty() ? transferCount : unrecorded.oldest().id().count() - 1;
     }
 
     PayoutCursor cursor() {
@@ -92,11 +95,12 @@ public final class PayoutState {
     }
 
     public void countTransfer() {
+        memory.onUndo(uncount, 0, 0);
         transferCount++;
     }
 
     public void enqueue(Payout payout) {
-        unrecorded.put(payout.id(), payout);
+        unrecorded.add(payout);
     }
 
     /** Changes nothing that is saved, as a load must. */
@@ -106,6 +110,7 @@ public final class PayoutState {
     }
 
     public void follow(@Nullable Venue before, Venue next) {
+        saveReadingForUndo();
         PayoutWitness witness = next.witness();
         if (before != null && before.listing().history() != next.listing().history()) {
             isContradicted = false;
@@ -129,18 +134,19 @@ public final class PayoutState {
     /** Takes the record after the cursor. {@code onOwed} hears the account of each payout that the funds log lacks. */
     public void read(PayoutRecord record, LongPredicate owns, LongConsumer onOwed) {
         Invariant.check(!isContradicted && cursor.isFollowedBy(record), "the payout log is read in order");
+        saveReadingForUndo();
         switch (record.content()) {
             case Claim claim -> lastClaim = claim;
             case Moved _ -> {}
             case Paid(long payer, List<Payout> payouts) -> {
                 List<Payout> lacked = payouts.stream()
-                        .filter(payout -> owns.test(payout.account()) && !payout.equals(unrecorded.get(payout.id())))
+                        .filter(payout -> owns.test(payout.account()) && !unrecorded.contains(payout))
                         .toList();
                 if (!lacked.isEmpty() && (payer == history || sharesAccountWithUnrecorded(lacked, payouts))) {
                     isContradicted = true;
                     return;
                 }
-                payouts.forEach(payout -> unrecorded.remove(payout.id(), payout));
+                payouts.forEach(unrecorded::remove);
                 lacked.forEach(payout -> {
                     owed.add(payout);
                     onOwed.accept(payout.account());
@@ -148,6 +154,17 @@ public final class PayoutState {
             }
         }
         cursor = cursor.after(record);
+    }
+
+    private void saveReadingForUndo() {
+        PayoutCursor cursorBefore = cursor;
+        Claim claimBefore = lastClaim;
+        boolean wasContradicted = isContradicted;
+        memory.onUndo(() -> {
+            cursor = cursorBefore;
+            lastClaim = claimBefore;
+            isContradicted = wasContradicted;
+        });
     }
 
     private boolean sharesAccountWithUnrecorded(List<Payout> lacked, List<Payout> recorded) {

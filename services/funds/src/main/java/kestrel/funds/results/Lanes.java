@@ -103,7 +103,6 @@ public final class Lanes {
     public void addUnsettled(int shard, int balance, long units) {
         long weight = balance * 0x9E37_79B9_7F4A_7C15L;
         weight = (weight ^ (weight >>> 32)) * 0xD6E8_FEB8_6659_FD93L | 1;
-        long row = words.edit(shard);
-        setField(row, CHECKSUM, field(row, CHECKSUM) + weight * units);
+        words.set(shard, CHECKSUM, words.get(shard, CHECKSUM) + weight * units);
     }
 }

@@ -10,6 +10,7 @@ import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
+import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,8 @@ public final class ReceiptFile {
     private final long[] hashes = new long[2 * Lookahead.GROUP];
     private final long[] places = new long[hashes.length];
     private ReceiptIndex index = new ReceiptIndex(0);
+    private final Memory memory;
+    private final UndoLog.Action unindex = (hash, place) -> index.remove(hash, place);
     private long salt;
     private int unindexed;
     private long wantedAccount;
@@ -63,6 +66,7 @@ public final class ReceiptFile {
     long touched;
 
     ReceiptFile(Memory memory) {
+        this.memory = memory;
         frames = memory.newArray(PAGE_WORDS);
         pages = memory.newArray();
         counters = memory.newArray();
@@ -137,6 +141,7 @@ public final class ReceiptFile {
         }
         touched += loaded;
         for (int i = 0; i < unindexed; i++) {
+            memory.onUndo(unindex, hashes[i], places[i]);
             index.add(hashes[i], places[i]);
         }
         unindexed = 0;
@@ -154,6 +159,7 @@ public final class ReceiptFile {
     void dropOldestPage(Consumer<Receipt> dropped) {
         long page = counters.get(FIRST_PAGE);
         Invariant.check(page < counters.get(END_PAGE), "a page of receipts is dropped once");
+        memory.onUndo(() -> indexAgain(page));
         long place = page * PAGE_WORDS;
         int count = 0;
         for (int words; (words = readStart(page, place)) > 0; place += words, count++) {
@@ -171,6 +177,16 @@ public final class ReceiptFile {
         counters.set(FIRST_PAGE, page + 1);
         counters.set(END_PLACE, Math.max(counters.get(END_PLACE), (page + 1) * PAGE_WORDS));
         index.startAt((page + 1) * PAGE_WORDS);
+    }
+
+    /** For the oldest page, once its dropping has been undone. Some of its entries may still be in the index. */
+    private void indexAgain(long page) {
+        index.startAt(page * PAGE_WORDS);
+        for (long place = page * PAGE_WORDS, words; (words = readStart(page, place)) > 0; place += words) {
+            long hash = hash(found.account, found.clientOrderId);
+            index.remove(hash, place);
+            index.add(hash, place);
+        }
     }
 
     private long startPage(long date) {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /**
- * Finds places in the {@link ReceiptFile} by hash. Nothing is ever taken out: an entry is dead once the file's start has
+ * Finds places in the {@link ReceiptFile} by hash. Only an undo takes anything out: an entry is dead once the file's start has
  * passed its place, and is then overwritten or left behind. It is not part of the replicated state.
  *
  * <p>An entry is 28 bits of the hash and the low 36 of the place. There are many tables, each probed linearly and rebuilt
@@ -18,6 +18,7 @@ final class ReceiptIndex {
     private static final int PLACE_BITS = 36;
     private static final int TAG_BITS = Long.SIZE - PLACE_BITS;
     private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+    private static final long REMOVED_TAG = 2;
     private static final int LEAST_SLOTS = 8;
     private static final long[] EMPTY = new long[1];
 
@@ -43,14 +44,23 @@ final class ReceiptIndex {
         end = Math.max(end, place);
     }
 
-    /** Places must rise. */
     void add(long hash, long place) {
         int table = tableOf(hash);
         if (room[table] == 0) {
             rebuild(table);
         }
-        end = place + 1;
-        room[table] -= put(tables[table], tagOf(hash) << PLACE_BITS | (place & PLACE_MASK)) ? 1 : 0;
+        end = Math.max(end, place + 1);
+        room[table] -= put(tables[table], entryOf(hash, place)) ? 1 : 0;
+    }
+
+    /** Its slot stays filled, for the searches that pass it, with an entry that is dead and has no hash's tag. */
+    void remove(long hash, long place) {
+        long[] slots = tables[tableOf(hash)];
+        for (int slot = home(slots, tagOf(hash)); slots[slot] != 0; slot = next(slots, slot)) {
+            if (slots[slot] == entryOf(hash, place)) {
+                slots[slot] = REMOVED_TAG << PLACE_BITS | ((place + PLACE_MASK / 2) & PLACE_MASK);
+            }
+        }
     }
 
     /** Tries the places that may have the hash, until one passes. */
@@ -113,6 +123,10 @@ final class ReceiptIndex {
         return start + ((entry - start) & PLACE_MASK);
     }
 
+    private static long entryOf(long hash, long place) {
+        return tagOf(hash) << PLACE_BITS | (place & PLACE_MASK);
+    }
+
     private static int slotsFor(int entries) {
         return 2 * entries + LEAST_SLOTS;
     }
@@ -125,7 +139,7 @@ final class ReceiptIndex {
         return (int) hash & (TABLES - 1);
     }
 
-    /** Never zero, so that no entry is. */
+    /** Always odd, so that no entry is zero. */
     private static long tagOf(long hash) {
         return hash >>> PLACE_BITS | 1;
     }

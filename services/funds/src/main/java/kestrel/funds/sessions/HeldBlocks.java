@@ -1,6 +1,8 @@
 package kestrel.funds.sessions;
 
 import java.util.BitSet;
+import kestrel.state.Memory;
+import kestrel.state.UndoLog;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -13,12 +15,20 @@ final class HeldBlocks {
 
     private final Int2ObjectHashMap<BitSet> rings = new Int2ObjectHashMap<>();
 
+    private final Memory memory;
+    private final UndoLog.Action flipBack =
+            (session, block) -> ringOf((int) session).flip((int) block & MASK);
+
+    HeldBlocks(Memory memory) {
+        this.memory = memory;
+    }
+
     void add(int session, long block) {
-        rings.computeIfAbsent(session, _ -> new BitSet()).set((int) block & MASK);
+        set(session, block, true);
     }
 
     void remove(int session, long block) {
-        rings.get(session).clear((int) block & MASK);
+        set(session, block, false);
     }
 
     /** The first from a block that is not above any that the session holds, or the largest long. */
@@ -30,5 +40,17 @@ final class HeldBlocks {
         int start = (int) from & MASK;
         int bit = ring.nextSetBit(start);
         return from + (((bit < 0 ? ring.nextSetBit(0) : bit) - start) & MASK);
+    }
+
+    private void set(int session, long block, boolean isHeld) {
+        BitSet ring = ringOf(session);
+        if (ring.get((int) block & MASK) != isHeld) {
+            memory.onUndo(flipBack, session, block);
+            ring.flip((int) block & MASK);
+        }
+    }
+
+    private BitSet ringOf(int session) {
+        return rings.computeIfAbsent(session, _ -> new BitSet());
     }
 }

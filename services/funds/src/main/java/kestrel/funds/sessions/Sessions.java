@@ -44,7 +44,7 @@ public final class Sessions {
 
     private final RecordTable sessions;
     private final RecordTable blocks;
-    private final HeldBlocks held = new HeldBlocks();
+    private final HeldBlocks held;
 
     // The last block of the session that was answered last. They are no part of the state.
     private int latestSlot;
@@ -55,6 +55,8 @@ public final class Sessions {
         sessions = memory.newTable(LAST_BLOCK + 1);
         blocks = memory.newTable(BLOCK_ANSWERS);
         evictions = new Evictions(memory);
+        held = new HeldBlocks(memory);
+        memory.afterUndo(() -> latestIndex = NO_INDEX);
     }
 
     /** Call it after a load. */
@@ -174,13 +176,12 @@ public final class Sessions {
     }
 
     public void remember(int slot, long number, long answer) {
-        long row = sessions.edit(slot);
         if (slot != latestSlot
                 || number >> BLOCK_SHIFT != latestIndex
-                || number - RequestRun.WINDOW > field(row, FLOOR)) {
+                || number - RequestRun.WINDOW > sessions.get(slot, FLOOR)) {
             moveTo(slot, number);
         }
-        setField(row, HIGHEST, Math.max(number, field(row, HIGHEST)));
+        sessions.set(slot, HIGHEST, Math.max(number, highest(slot)));
         blocks.set(latestBlock, (int) number & (BLOCK_ANSWERS - 1), answer);
     }
 

@@ -7,7 +7,6 @@ import kestrel.protocol.Rulebook;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Keeps one key from filling the table of orders, that of their notes, those of quoters and value limits, or the matching processes' room. The first half of each is open to all, and
@@ -28,10 +27,8 @@ public final class OrderShares {
     /** For each order's slot, that of the key to which it is charged. */
     private final LongArray owners;
 
-    /** The places that are charged to each key on each shard. No snapshot holds them, so a load must {@link #recount}. */
-    private final Long2LongHashMap shardOrders = new Long2LongHashMap(0);
-
-    private final Long2LongHashMap shardNotes = new Long2LongHashMap(0);
+    /** By key and shard, the places that are charged. No snapshot holds them, so a load must {@link #recount}. */
+    private final RecordTable onShards;
 
     /** By key, how many quoters it has been charged for. Those stay for good. */
     private final RecordTable quoters;
@@ -42,6 +39,7 @@ public final class OrderShares {
 
     public OrderShares(Memory memory, Orders orders) {
         this.orders = orders;
+        onShards = memory.newDerivedTable(NOTES + 1);
         keys = memory.addedIn(Rulebook.V0_3).newTable(NOTES + 1);
         owners = memory.addedIn(Rulebook.V0_3).newArray();
         quoters = memory.addedIn(Rulebook.V0_6).newTable(1);
@@ -83,17 +81,17 @@ public final class OrderShares {
         int key = keys.find(keyTag, 0);
         long held = 0;
         for (int shard : shards) {
-            held += BookRoom.bytes(shardOrders.get(onShard(key, shard)), shardNotes.get(onShard(key, shard)));
+            held += BookRoom.bytes(heldOn(shard, key, ORDERS), heldOn(shard, key, NOTES));
         }
         return allows(held, bytes, limit);
     }
 
     boolean allowsOrderOn(int shard, long keyTag, long size, long limit) {
-        return !isCounted(size, limit) || allows(shardOrders.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
+        return !isCounted(size, limit) || allows(heldOn(shard, keys.find(keyTag, 0), ORDERS), size, limit);
     }
 
     boolean allowsNoteOn(int shard, long keyTag, long size, long limit) {
-        return !isCounted(size, limit) || allows(shardNotes.get(onShard(keys.find(keyTag, 0), shard)), size, limit);
+        return !isCounted(size, limit) || allows(heldOn(shard, keys.find(keyTag, 0), NOTES), size, limit);
     }
 
     public void charge(int order, long keyTag, int shard, boolean noted) {
@@ -128,21 +126,15 @@ public final class OrderShares {
     }
 
     private void addPlaces(int key, int shard, boolean noted, int places) {
-        add(shardOrders, onShard(key, shard), places);
-        add(shardNotes, onShard(key, shard), noted ? places : 0);
-    }
-
-    private static void add(Long2LongHashMap counts, long at, int places) {
-        long count = counts.get(at) + places;
-        if (count == 0) {
-            counts.remove(at);
-        } else {
-            counts.put(at, count);
+        int slot = onShards.findOrInsert(key, shard);
+        onShards.add(slot, NOTES, noted ? places : 0);
+        if (onShards.add(slot, ORDERS, places) == 0) {
+            onShards.remove(slot);
         }
     }
 
-    private static long onShard(int key, int shard) {
-        return (long) key << Integer.SIZE | shard;
+    private long heldOn(int shard, int key, int field) {
+        return onShards.get(onShards.find(key, shard), field);
     }
 
     private long held(long keyTag, int field) {

@@ -14,11 +14,12 @@ import kestrel.protocol.Side;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.Memory;
 import kestrel.state.MemoryImage;
+import kestrel.state.UndoLog;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Against a plain queue, through growth, shrinking and snapshots. */
+/** Against a plain queue, through growth, shrinking, snapshots and undos. */
 class ReceiptFileTest {
     private record Kept(long account, long id, int fingerprint, Fate fate) {}
 
@@ -31,6 +32,9 @@ class ReceiptFileTest {
         ArrayDeque<Kept> kept = new ArrayDeque<>();
         long id = 0;
         for (long date = 0; date < 40; date++) {
+            for (Receipt undone : changeAndUndo(memory, file, random, date)) {
+                assertThat(file.find(undone.account, undone.clientOrderId)).isNull();
+            }
             for (int left = random.nextInt(date % 20 < 10 ? 20_000 : 50); left > 0; left--) {
                 Receipt receipt = draw(random, ++id);
                 file.add(receipt, date);
@@ -65,6 +69,27 @@ class ReceiptFileTest {
         }
         assertThat(kept).isEmpty();
         assertThat(file.bytes()).isZero();
+    }
+
+    /** Drops pages, which may be all, and adds receipts in their places. Returns those. */
+    private static List<Receipt> changeAndUndo(Memory memory, ReceiptFile file, SplittableRandom random, long date) {
+        UndoLog undoLog = memory.undoLog();
+        undoLog.start(1);
+        List<Receipt> added = new ArrayList<>();
+        for (int step = random.nextInt(3); step > 0; step--) {
+            for (int pages = random.nextInt(400); pages > 0 && file.startsBefore(Long.MAX_VALUE); pages--) {
+                file.dropOldestPage(_ -> {});
+            }
+            for (int left = random.nextInt(5000); left > 0; left--) {
+                added.add(draw(random, (1 << 23) + added.size()));
+                file.add(added.getLast(), date);
+            }
+            file.finishAdding();
+        }
+        undoLog.endEntry(2);
+        undoLog.undoAfter(1);
+        undoLog.stop();
+        return added;
     }
 
     private static Receipt draw(SplittableRandom random, long serial) {

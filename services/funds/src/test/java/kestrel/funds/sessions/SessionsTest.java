@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SessionsTest {
     @Test
     void theNextBlockIsFoundInOneStepHoweverFarOnItIs() {
-        HeldBlocks held = new HeldBlocks();
+        HeldBlocks held = new HeldBlocks(new Memory());
         held.add(1, 8000);
         held.add(1, 12_000);
         assertThat(held.first(1, 7904)).isEqualTo(8000);

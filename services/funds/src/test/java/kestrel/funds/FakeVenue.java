@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import kestrel.funds.balances.Balances;
@@ -280,10 +281,19 @@ final class FakeVenue {
                 order.level()))));
         List<OpenOrder> open = new ArrayList<>();
         groups.forEach(group -> group.machine().forEachOpenOrder(open::add));
+        // Compared in any order, thousands of them take minutes.
+        Comparator<OpenOrder> byPlace = Comparator.comparingLong(OpenOrder::account)
+                .thenComparingLong(OpenOrder::clientOrderId)
+                .thenComparingInt(OpenOrder::pair)
+                .thenComparing(OpenOrder::side)
+                .thenComparing(OpenOrder::level)
+                .thenComparingLong(order -> order.state().price());
+        open.sort(byPlace);
+        booked.sort(byPlace);
         assertThat(open)
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields(
                         "expiresAt", "firstTradeSeq", "state.label", "state.filledValue")
-                .containsExactlyInAnyOrderElementsOf(booked);
+                .containsExactlyElementsOf(booked);
 
         long[] held =
                 new long[groups.getFirst().machine().state().listing().assets().size()];

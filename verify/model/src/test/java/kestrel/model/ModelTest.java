@@ -150,7 +150,13 @@ class ModelTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"CUT_WHEN_DEPOSED", "FORGET_WHEN_SYNCED", "TAIL_NOT_RECORDED", "SNAPSHOT_OUTLIVES_UNDO", "ANSWER_WHEN_APPLIED"})
+            strings = {
+                "CUT_WHEN_DEPOSED",
+                "FORGET_WHEN_SYNCED",
+                "TAIL_NOT_RECORDED",
+                "SNAPSHOT_OUTLIVES_UNDO",
+                "ANSWER_WHEN_APPLIED"
+            })
     void eachRuleOfUndoIsNeeded(String without) throws IOException, InterruptedException {
         check("undo " + without, COUNTEREXAMPLE);
     }

@@ -1,8 +1,6 @@
 package kestrel.funds.sessions;
 
 import static kestrel.state.RecordTable.NONE;
-import static kestrel.state.RecordTable.field;
-import static kestrel.state.RecordTable.setField;
 
 import java.util.List;
 import java.util.stream.IntStream;

@@ -27,6 +27,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Busy shards](busy-shards.md) | How does a sweep or an uncross not hold up other shards, and what is left of a crash's wait? |
 | [Sick machines](sick-machines.md) | How is a slow machine passed over? |
 | [Failover](failover.md) | Where did it still lose time: at 1,000 machines, with a member out, after a kill? |
+| [Undo](undo.md) | How does a deposed leader take back what did not commit, and what does that cost each request? |
 | [The step of the rules](rules-step.md) | How do rules change while old logs still replay? |
 
 ## Clients

@@ -65,6 +65,16 @@ public final class RecordFile implements AutoCloseable {
         folder.sync();
     }
 
+    /** Durably overwrites a file of one record in place, with a single sync. A loss of power meanwhile may leave it damaged. */
+    public static void overwrite(Folder folder, String name, Encoder contents) {
+        DiskFile file = folder.disk().open(folder.file(name));
+        try (RecordFile written = new RecordFile(file, file, Preamble.write(folder))) {
+            written.offset = 0;
+            written.append(contents.array(), contents.size());
+            written.sync();
+        }
+    }
+
     /** The cluster that a file claims to be of, for a reader that knows of none. Only reading it shows damage. */
     public static long clusterId(Disk disk, String path) {
         try (DiskFile file = disk.open(path)) {

@@ -17,6 +17,10 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.pipeline.spec.Role;
 import kestrel.pipeline.spec.Tuning;
 import kestrel.platform.Address;
+import kestrel.protocol.Listing;
+import kestrel.protocol.Placement;
+import kestrel.protocol.Rulebook;
+import kestrel.protocol.Venue;
 import kestrel.replication.consensus.Membership;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -64,6 +68,14 @@ public final class Trio {
         member(name).group.mayStop = true;
         host(name).post(() -> member(name).consensus.stepDown("it may stop"));
         runSeconds(2);
+    }
+
+    /** Has every member hear that this release's rules are active. */
+    public void finalizeUpgrade() {
+        Venue venue = new Venue(1, new Listing(1, 1, List.of(), List.of()), List.of(), new Placement(List.of()))
+                .withRulebook(Rulebook.LATEST);
+        members.forEach((name, member) -> host(name).post(() -> member.leaders.offer(1, venue)));
+        runSeconds(1);
     }
 
     public Membership.Phase phaseAt(String name) {

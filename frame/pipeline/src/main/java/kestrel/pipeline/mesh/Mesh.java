@@ -150,6 +150,11 @@ public final class Mesh implements Agent {
         return versions;
     }
 
+    /** Whether these rules are known to be active, so that no process can go back to a release before them. */
+    public boolean isActive(Rulebook rules) {
+        return versions.active() >= rules.version();
+    }
+
     /** Holds for the links that open from now on. A peer that is too old stops by itself, once it hears of the venue. */
     void speak(VersionRange range) {
         versions = spoken(range);

@@ -120,10 +120,12 @@ final class Election {
         beforeStanding.run();
         preVoting = false;
         candidateIn = group.term() + 1;
-        group.record(candidateIn, group.self);
-        stoodAt = group.host.platform().nanos();
-        campaignAt = stoodAt + group.timeoutNanos / 2;
+        // The voters sync while this member does. It reads no answer before its own vote is durable, since that call blocks.
         ask(false, candidateIn, own);
+        group.host.mesh().flush();
+        stoodAt = group.host.platform().nanos();
+        group.record(candidateIn, group.self);
+        campaignAt = group.host.platform().nanos() + group.timeoutNanos / 2;
     }
 
     private boolean mayStand(Tail own) {

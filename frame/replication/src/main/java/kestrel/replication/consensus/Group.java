@@ -16,6 +16,8 @@ import kestrel.platform.OffloadThread;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Rulebook;
+import kestrel.replication.consensus.VoteSlots.Vote;
 import kestrel.state.Invariant;
 
 /** One member's view of its group: the other members, and its term, its vote and their incarnations, which are kept on disk. */
@@ -55,6 +57,7 @@ public final class Group {
 
     private final List<String> names;
     private final Folder logFolder;
+    private final VoteSlots voteSlots;
     private long term;
     private int votedFor = NOBODY;
     private boolean refilling;
@@ -100,6 +103,11 @@ public final class Group {
             Arrays.setAll(recoveredAs, _ -> saved.hasRemaining() ? saved.varint() : 0);
             skewMicros = saved.hasRemaining() ? saved.signed() : 0;
         }
+        voteSlots = new VoteSlots(host.folder(""));
+        if (voteSlots.latest().isAfter(new Vote(term, votedFor))) {
+            term = voteSlots.latest().term();
+            votedFor = voteSlots.latest().candidate();
+        }
         incarnations = new Incarnations(
                 this, saved != null && saved.hasRemaining() ? saved.list(Incarnation::read) : List.of());
         if (wasRefilling) {
@@ -142,6 +150,7 @@ public final class Group {
     /** Blocks until it is durable. */
     void onRecovered() {
         setRefilling(false);
+        voteSlots.prepare();
         onRecovered(self);
     }
 
@@ -225,7 +234,12 @@ public final class Group {
         Invariant.check(newTerm >= term, "terms rise");
         term = newTerm;
         votedFor = vote;
-        save();
+        if (host.mesh().isActive(Rulebook.V0_7)) {
+            voteSlots.write(new Vote(term, vote));
+        } else {
+            // The member may yet go back to 0.6.0, which reads only this file.
+            save();
+        }
     }
 
     /** Blocks until it is durable. Release 0.6.0 reads no further than the skew. */

@@ -262,6 +262,28 @@ class DegradationTest {
     }
 
     @Test
+    void aLeaderStaysWhileItsRequestsQueueAtAnOverloadedGateway() {
+        Floor floor = new Floor(1);
+        Machine leader = floor.leader();
+        List<Machine> gateways =
+                floor.cluster.machines.stream().filter(Machine::isGateway).toList();
+        gateways.getFirst().stop(false, Duration.ofMinutes(1));
+        Host survivor = gateways.getLast().host;
+        for (int turn = 0; turn < 60; turn++) {
+            // It is behind on the link that carries the traffic, and gets to the end of that only in every fourth turn.
+            if (turn >= 4 && turn % 4 != 0) {
+                floor.world.network().cut(leader.host, survivor);
+            } else {
+                floor.world.network().healAll();
+            }
+            survivor.pause(Duration.ofMillis(99));
+            floor.world.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(floor.handOvers()).isZero();
+    }
+
+    @Test
     void aFlappingLeaderIsReplacedOnce() {
         Floor floor = new Floor(1);
         Machine patient = floor.leader();

@@ -120,7 +120,8 @@ final class Election {
         beforeStanding.run();
         preVoting = false;
         candidateIn = group.term() + 1;
-        // The voters sync while this member does. It reads no answer before its own vote is durable, since that call blocks.
+        // The voters sync while this member does. It reads no answer before its own vote is durable, since that call
+        // blocks.
         ask(false, candidateIn, own);
         group.host.mesh().flush();
         stoodAt = group.host.platform().nanos();

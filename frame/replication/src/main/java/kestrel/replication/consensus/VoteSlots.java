@@ -18,7 +18,9 @@ final class VoteSlots {
         static final Vote NONE = new Vote(0, Group.NOBODY);
 
         boolean isAfter(Vote other) {
-            return term != other.term ? term > other.term : candidate != Group.NOBODY && other.candidate == Group.NOBODY;
+            return term != other.term
+                    ? term > other.term
+                    : candidate != Group.NOBODY && other.candidate == Group.NOBODY;
         }
     }
 

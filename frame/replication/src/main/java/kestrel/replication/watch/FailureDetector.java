@@ -40,6 +40,12 @@ public final class FailureDetector {
     /** When a cut ends, one member's link may come back this much sooner than another's, whose dialling backs off. */
     private static final long REDIAL_NANOS = 2_000_000_000L;
 
+    /** A gateway that has said that its turns are long counts as overloaded for this long. */
+    private static final long OVERLOAD_NANOS = 1_000_000_000;
+
+    /** Beside a member that tells of such a wait, only a cut counts against another. */
+    private static final long EXCUSING_NANOS = DegradationRule.FOR_EVER / 8;
+
     private final Group group;
     private final Leaders leaders;
     private final Consensus consensus;
@@ -52,6 +58,7 @@ public final class FailureDetector {
     private final Map<String, Suspicion> suspicions = new HashMap<>();
     private final Map<String, Long> reachedAt = new HashMap<>();
     private final Map<String, Long> excusedUntil = new HashMap<>();
+    private final Map<String, Long> overloadedUntil = new HashMap<>();
     private @Nullable Peers peers;
     private long floodedUntil;
     private long followedAt;
@@ -161,15 +168,27 @@ public final class FailureDetector {
             waits.add(new Wait(Degradation.SHARD_LINK, quickest(twins, nowNanos)));
         }
         // One gateway's trouble is cured by moving its clients.
+        long gatewayNanos = DegradationRule.median(known.gateways(), name -> waitForGateway(name, nowNanos));
         waits.add(new Wait(
                 Degradation.GATEWAY_LINK,
-                DegradationRule.median(known.gateways(), name -> probes.waitNanos(name, nowNanos)),
-                Weight.HOLDS_UP_CLIENTS));
+                gatewayNanos,
+                gatewayNanos == EXCUSING_NANOS ? Weight.NONE : Weight.HOLDS_UP_CLIENTS));
         // But a gateway needs every leader, so leaders that are each cut from another one leave clients nowhere to
         // move.
         known.gateways().forEach(gateway -> waits.add(cutFrom(gateway, Degradation.GATEWAY_LINK, nowNanos)));
         known.foreigners().forEach(member -> waits.add(cutFrom(member, Degradation.FUNDS_LINK, nowNanos)));
         return waits;
+    }
+
+    /** An overloaded gateway is furthest behind on the leader's link, whoever leads. A hand-over would only have its clients resend. */
+    private long waitForGateway(String gateway, long nowNanos) {
+        if (probes.signs(gateway).lateNanos() > rule.marginNanos()) {
+            overloadedUntil.put(gateway, nowNanos + OVERLOAD_NANOS);
+        }
+        long nanos = probes.waitNanos(gateway, nowNanos);
+        return nowNanos < overloadedUntil.getOrDefault(gateway, Long.MIN_VALUE)
+                ? Math.max(nanos, EXCUSING_NANOS)
+                : nanos;
     }
 
     /** Only a cut matters here: a slow link to one of many processes is that one's trouble. */
@@ -183,7 +202,7 @@ public final class FailureDetector {
             excusedUntil.put(process, nowNanos + REDIAL_NANOS);
         }
         boolean excuses = nowNanos < excusedUntil.getOrDefault(process, Long.MIN_VALUE);
-        return new Wait(cause, cut || excuses ? DegradationRule.FOR_EVER / 8 : 0, lasts ? Weight.USUAL : Weight.NONE);
+        return new Wait(cause, cut || excuses ? EXCUSING_NANOS : 0, lasts ? Weight.USUAL : Weight.NONE);
     }
 
     private void judge(Peers known, DegradationRule usual, long nowNanos) {

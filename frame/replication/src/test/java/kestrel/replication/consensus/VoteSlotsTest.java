@@ -67,7 +67,8 @@ class VoteSlotsTest {
         trio.host(trio.awaitLeader()).kill();
         String leader = trio.awaitLeader();
 
-        assertThat(termInOldFile(trio, leader)).isEqualTo(trio.member(leader).group.term());
+        assertThat(termInOldFile(trio, leader))
+                .isEqualTo(trio.member(leader).group.term());
     }
 
     @Test

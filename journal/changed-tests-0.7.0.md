@@ -31,3 +31,4 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | `Evidence.mayBeStale` | It measured lateness in true time, and [failed a sound run](bugs/checker-misjudged-late-and-expired-requests.md) whose clocks had jumped. It now requires over a second from the stamp of the request's batch (`Lateness`) in every run, and in true time too where clocks are true. Not yet reviewed |
 | `LedgerSearchTest` | Its made-up trades have the price 1, and not 0 |
 | `QuotesTest` | A quote sent on hearing of a trip may be accepted, and must then end as `protection_tripped`. The rejection is still required, after a read of balances ([why](bugs/quote-is-accepted-after-its-pull-was-told.md)) |
+| `QuoteRulesTest`, `QuotePromisesTest` | A level whose lock is short must keep the lots that fit, where it had to be left out. |

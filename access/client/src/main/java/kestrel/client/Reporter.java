@@ -413,6 +413,7 @@ final class Reporter {
         report.price = level.price;
         report.quantity = level.outcome == null ? level.open() : 0;
         report.outcome = level.outcome;
+        report.detail = level.detail();
         report.publicId = level.outcome == null ? level.publicId(report.pairSeq) : 0;
         report.order = level.filled == 0 ? null : level.state();
         return report;

@@ -4,10 +4,12 @@ import java.util.Objects;
 import kestrel.protocol.Action;
 import kestrel.protocol.Fingerprint;
 import kestrel.protocol.OrderField;
+import kestrel.protocol.OrderType;
 import kestrel.protocol.Pair;
 import kestrel.protocol.Quotes;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
+import kestrel.protocol.Side;
 import kestrel.protocol.TermsCheck;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.Words;
@@ -80,7 +82,12 @@ public final class TermsReader {
         if (!(request.market || movesStop) || stated.has(Part.PRICE)) {
             request.price = count(stated, Part.PRICE, pair == null ? null : markets.tickSize(pair.id()));
         }
-        request.quantity = count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
+        boolean byAmount = request.type() == OrderType.MARKET
+                && request.side == Side.BUY
+                && stated.has(Part.MAX_SPEND)
+                && !stated.has(Part.QUANTITY);
+        request.quantity =
+                byAmount ? 0 : count(stated, Part.QUANTITY, pair == null ? null : markets.lotSize(pair.id()));
         if (stated.has(Part.MAX_SPEND)) {
             request.maxSpend = count(stated, Part.MAX_SPEND, pair == null ? null : markets.unitSize(pair.quote()));
         }

@@ -162,7 +162,9 @@ final class Execution {
     static char openStatus(OrderState state) {
         return state.filled() == 0
                 ? OrdStatusValues.New
-                : state.filled() < state.total() ? OrdStatusValues.PartiallyFilled : OrdStatusValues.Filled;
+                : state.filled() < state.total() || state.total() == 0
+                        ? OrdStatusValues.PartiallyFilled
+                        : OrdStatusValues.Filled;
     }
 
     static boolean isFinal(char status) {
@@ -300,6 +302,10 @@ final class Execution {
         if (order.total() != 0) {
             wire.put(FIX44Tags.OrderQty, order.total(), lot)
                     .put(FIX44Tags.OrdType, Terms.codeOf(OrderType.of(order.price() == 0, order.waits())));
+        } else if (type == ExecTypeValues.New) {
+            // A buy by amount locks exactly that amount.
+            wire.put(FIX44Tags.CashOrderQty, locked, markets.unitSize(market.quote()))
+                    .put(FIX44Tags.OrdType, Terms.codeOf(OrderType.MARKET));
         }
         if (order.price() != 0) {
             wire.put(FIX44Tags.Price, order.price(), tick);
@@ -310,8 +316,7 @@ final class Execution {
         boolean ended = status == OrdStatusValues.Canceled
                 || status == OrdStatusValues.Expired
                 || status == OrdStatusValues.Calculated;
-        wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.total() - order.filled(), lot)
-                .put(FIX44Tags.CumQty, order.filled(), lot);
+        wire.put(FIX44Tags.LeavesQty, ended ? 0 : order.open(), lot).put(FIX44Tags.CumQty, order.filled(), lot);
         wire.put(FIX44Tags.AvgPx, averagePrice(wire.text(), tick)).putTime(FIX44Tags.TransactTime, timeMillis);
         if ((flags & WORKING) != 0) {
             wire.put(FIX44Tags.WorkingIndicator, 'Y');
@@ -384,7 +389,8 @@ final class Execution {
         }
         text.number(pair).put('.').number(pairSeq).put('.');
         return switch (type) {
-            case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Restated -> text.put('A');
+            case ExecTypeValues.New, ExecTypeValues.Replaced -> text.put('A');
+            case ExecTypeValues.Restated -> level || isFinal(status) ? name(text.put('R')) : text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
             default -> name(text.put('D'));

@@ -269,7 +269,7 @@ final class Executions {
         return execution;
     }
 
-    /** The last fill has already said that an order is filled. */
+    /** The last fill has already said that an order is filled, unless it buys by amount. That is restated with the quantity that it got. */
     private void reportEnd(Report done, Side side, OrderState state, String before) {
         Outcome outcome = requireNonNull(done.outcome);
         // The two fields share their codes for cancelled and expired.
@@ -278,6 +278,11 @@ final class Executions {
         if (outcome != Outcome.FILLED) {
             execution.origClOrdId = before;
             execution.reason = Words.of(done.removal != null ? done.removal : outcome);
+            send(done);
+        } else if (state.total() == 0 && state.filled() > 0) {
+            execution.type = ExecTypeValues.Restated;
+            execution.order = new OrderState(state.label(), 0, state.filled(), state.filled(), state.filledValue());
+            execution.reason = Words.of(outcome);
             send(done);
         }
     }

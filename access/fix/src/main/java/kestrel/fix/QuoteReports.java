@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the events of ladders into messages. One QuoteStatusReport stands for all the levels that a quote or a pull places and
- * cancels as asked. A level has ExecutionReports of its own only for its fills, and if it is left out or ends alone.
+ * cancels as asked. A level has ExecutionReports of its own only for its fills, and if it is cut down, is left out or ends alone.
  */
 final class QuoteReports {
     // Values of QuoteStatus.
@@ -93,7 +93,7 @@ final class QuoteReports {
         } else if (isTold(event, isOwn) && event.removal != null) {
             onRemoved(event);
         } else if (isTold(event, isOwn)
-                && event.event != Event.RESTING
+                && (event.event != Event.RESTING || event.detail != null)
                 && event.outcome != Outcome.CANCELLED
                 && event.outcome != Outcome.FILLED) {
             onLevel(event);
@@ -130,7 +130,9 @@ final class QuoteReports {
     }
 
     private void onLevel(Report event) {
-        char type = event.outcome == null ? ExecTypeValues.Trade : ExecTypeValues.Canceled;
+        char type = event.event == Event.RESTING
+                ? ExecTypeValues.Restated
+                : event.outcome == null ? ExecTypeValues.Trade : ExecTypeValues.Canceled;
         execution.start(
                 type, event.account, event.clientOrderId, event.pair, requireNonNull(event.side), stateOf(event));
         execution.setCause(event);
@@ -139,6 +141,8 @@ final class QuoteReports {
         if (event.outcome != null) {
             execution.status = OrdStatusValues.Canceled;
             execution.reason = Words.of(event.outcome);
+        } else if (event.detail != null) {
+            execution.reason = Words.of(event.detail);
         } else if (event.missed != null) {
             execution.reason = Execution.MISSED;
         }

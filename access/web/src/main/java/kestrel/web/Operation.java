@@ -43,8 +43,9 @@ enum Operation {
     NEW(
             "POST",
             "/v1/orders",
-            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, SIDE, QUANTITY),
+            mask(ACCOUNT, CLIENT_ORDER_ID, PAIR, SIDE),
             mask(
+                    QUANTITY,
                     TYPE,
                     TIF,
                     PRICE,

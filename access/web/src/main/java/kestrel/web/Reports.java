@@ -141,6 +141,20 @@ final class Reports {
         out.amount("quantity", quantity, markets.lotSize(pair));
     }
 
+    /** The amounts that an order, a replace or a protect was sent with. */
+    static void writeAsked(Request request, int pair, Markets markets, Json out) {
+        if (!request.isByAmount()) {
+            writeTerms(pair, request.price, request.quantity, markets, out);
+        }
+        writeStopPrice(pair, request.stopPrice(), markets, out);
+        if (request.maxSpend != 0) {
+            out.amount(
+                    "max_spend",
+                    request.maxSpend,
+                    markets.unitSize(markets.pair(pair).quote()));
+        }
+    }
+
     static void writeStopPrice(int pair, long ticks, Markets markets, Json out) {
         if (ticks != 0) {
             out.amount("stop_price", ticks, markets.tickSize(pair));
@@ -161,8 +175,7 @@ final class Reports {
         Request request = Objects.requireNonNull(report.request);
         out.word("action", request.action);
         if (request.isPriced()) {
-            writeTerms(report.pair, report.price, report.quantity, markets, out);
-            writeStopPrice(report.pair, request.stopPrice(), markets, out);
+            writeAsked(request, report.pair, markets, out);
         }
         if (request.action == Action.CANCEL || request.action == Action.REPLACE) {
             out.number("target_client_order_id", request.target);
@@ -227,7 +240,7 @@ final class Reports {
         }
         if (report.missed != null) {
             out.flag("missed", true);
-            if (report.order == null) {
+            if (report.order == null && report.missed.total() != 0) {
                 out.amount("total", report.missed.total(), markets.lotSize(report.pair));
             }
         }
@@ -250,8 +263,10 @@ final class Reports {
     }
 
     static void writeProgress(OrderState order, int pair, Markets markets, Json out) {
-        out.amount("total", order.total(), markets.lotSize(pair))
-                .amount("filled", order.filled(), markets.lotSize(pair));
+        if (order.total() != 0) {
+            out.amount("total", order.total(), markets.lotSize(pair));
+        }
+        out.amount("filled", order.filled(), markets.lotSize(pair));
         writeStopPrice(pair, order.stopPrice(), markets, out);
         writeLabel(order.label(), out);
     }

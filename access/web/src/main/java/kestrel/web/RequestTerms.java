@@ -16,11 +16,10 @@ final class RequestTerms {
     static void write(Request request, Markets markets, Json out) {
         out.word("action", request.action);
         if (request.hasLots()) {
-            Reports.writeTerms(request.pair, request.price, request.quantity, markets, out);
-            Reports.writeStopPrice(request.pair, request.stopPrice(), markets, out);
+            Reports.writeAsked(request, request.pair, markets, out);
         }
         switch (request.action) {
-            case NEW -> writeOrder(request, markets, out);
+            case NEW -> writeOrder(request, out);
             case CANCEL, REPLACE -> {
                 out.number("target_client_order_id", request.target);
                 if (request.isPostOnlyReplace()) {
@@ -51,12 +50,10 @@ final class RequestTerms {
         Reports.writeLabel(request.label().toString(), out);
     }
 
-    private static void writeOrder(Request order, Markets markets, Json out) {
+    private static void writeOrder(Request order, Json out) {
         RequestOptions options = order.options();
         out.word("type", order.type()).word("tif", order.tif);
-        if (order.maxSpend != 0) {
-            writeValue("max_spend", order.maxSpend, order.pair, markets, out);
-        }
+
         if (options.expiresAt() != 0) {
             out.number("expires_at", options.expiresAt());
         }

@@ -1,6 +1,6 @@
 package kestrel.protocol;
 
-/** Why an order ended as {@link Outcome#WORK_LIMIT} or {@link Outcome#EXPIRED}, unless it is an {@code ioc} that has reached its own limit price. Ordinals are stored codes. */
+/** Why an order ended as {@link Outcome#WORK_LIMIT} or {@link Outcome#EXPIRED}, unless it is an {@code ioc} that has reached its own limit price, or why a level was cut down. Ordinals are stored codes. */
 public enum Detail {
     /** The next price lies beyond a market order's band. */
     BAND,
@@ -15,5 +15,7 @@ public enum Detail {
     /** It has passed over as many of its own orders as one request may. */
     OWN_ORDERS,
     /** A resting order's expiry time came while it ran, or might have for a {@code fok}. */
-    MAKER_EXPIRY
+    MAKER_EXPIRY,
+    /** On a level's {@code resting}: it has fewer lots than were quoted, since the lock pays for no more. */
+    SHORT_LOCK
 }

@@ -20,6 +20,8 @@ public final class LevelList {
     /** On the first level. */
     private static final int ANY_KEPT = 32;
 
+    private static final int CUT = 64;
+
     private static final int MAX_LEVEL_BYTES = 2 + 5 * Encoder.MAX_VARINT_BYTES;
 
     /** The client order id of the quote that made the level. */
@@ -33,6 +35,10 @@ public final class LevelList {
     /** Null if it stands. */
     public @Nullable Outcome outcome;
 
+    /** Whether the quote at hand asked for more lots than its lock pays for. */
+    public boolean cut;
+
+    private int lastAt;
     private long keptId;
     private int index;
     private final Encoder bytes = new Encoder(0);
@@ -63,6 +69,7 @@ public final class LevelList {
             long publicId) {
         int at = bytes.reserve(MAX_LEVEL_BYTES);
         byte[] to = bytes.array();
+        lastAt = at;
         to[at++] = (byte) ((newSide == Side.SELL ? SELL : 0)
                 | (id == quoteId ? 0 : OTHER_QUOTE)
                 | (filledLots == 0 ? 0 : TRADED)
@@ -85,6 +92,11 @@ public final class LevelList {
         bytes.rewind(at);
         quoteId = id;
         price = ticks;
+    }
+
+    /** Marks the level that was added last as {@link #cut}. */
+    public void markCut() {
+        bytes.array()[lastAt] |= CUT;
     }
 
     public boolean isEmpty() {
@@ -114,6 +126,7 @@ public final class LevelList {
         filledValue = (flags & TRADED) != 0 ? in.varint() : 0;
         outcome = (flags & ENDED) != 0 ? in.openCode(OUTCOMES) : null;
         keptId = (flags & KEPT) != 0 && keptIn.hasRemaining() ? keptIn.signed() : 0;
+        cut = (flags & CUT) != 0;
         index++;
         return true;
     }
@@ -121,6 +134,10 @@ public final class LevelList {
     /** Of a level that stands after the change with this number. */
     public long publicId(long pairSeq) {
         return keptId != 0 ? keptId : PublicIds.ofLevel(pairSeq, index);
+    }
+
+    public @Nullable Detail detail() {
+        return cut ? Detail.SHORT_LOCK : null;
     }
 
     public long open() {
@@ -162,7 +179,12 @@ public final class LevelList {
         StringJoiner text = new StringJoiner(", ", "[", "]");
         for (rewind(); next(); ) {
             text.add("#%d %s %d@%d%s"
-                    .formatted(quoteId, Words.of(side), open(), price, outcome == null ? "" : " " + Words.of(outcome)));
+                    .formatted(
+                            quoteId,
+                            Words.of(side),
+                            open(),
+                            price,
+                            outcome == null ? (cut ? " cut" : "") : " " + Words.of(outcome)));
         }
         return text.toString();
     }

@@ -5,7 +5,7 @@ package kestrel.protocol;
  *
  * @param label that of the order, or of its last applied replace that had one
  * @param price in ticks; zero for a market order
- * @param total in lots, including what has filled
+ * @param total in lots, including what has filled. Zero for a buy by amount
  * @param filledValue the sum of ticks times lots over its fills, which stops at the largest long. Zero if the order is not
  *     {@linkplain Request#isTracked tracked} and had a fill under a release before 0.6.0
  * @param stopPrice in ticks, of a stop that has yet to enter its book; otherwise zero. Such an order has no fills, so it is written in
@@ -34,6 +34,11 @@ public record OrderState(String label, long price, long total, long filled, long
                 0,
                 0,
                 order.isTriggered() ? 0 : order.stopPrice());
+    }
+
+    /** In lots. A buy by amount has none, since it is not known how many it will get. */
+    public long open() {
+        return Math.max(0, total - filled);
     }
 
     public boolean waits() {

@@ -23,7 +23,7 @@ public final class Request {
     public boolean market;
     /** In ticks. */
     public long price;
-    /** In lots. For a replace, the new total including what has filled. */
+    /** In lots. For a replace, the new total including what has filled. Zero for a buy {@link #isByAmount by amount}. */
     public long quantity;
     /** The client order id that a cancel or replace acts on. */
     public long target;
@@ -83,6 +83,11 @@ public final class Request {
         this.market = true;
         this.maxSpend = maxSpend;
         return this;
+    }
+
+    /** Buys as many whole lots at the market as these units of the quote asset pay for. */
+    public Request buyFor(long account, long id, int pair, long units) {
+        return market(account, id, pair, Side.BUY, 0, units);
     }
 
     /** An order whose amounts have yet to be set. */
@@ -362,6 +367,11 @@ public final class Request {
     /** Whether it is a stop that enters its book. It was accepted earlier. */
     public boolean isTriggered() {
         return get(OrderField.TRIGGERED) != 0;
+    }
+
+    /** Whether it is a market buy that has only {@link #maxSpend}. Its total stays zero in all its events, however much it buys. */
+    public boolean isByAmount() {
+        return quantity == 0 && maxSpend > 0 && market && side == Side.BUY && action == Action.NEW && !isStop();
     }
 
     public OrderType type() {

@@ -17,7 +17,7 @@ public final class TermsCheck {
         if ((market ? request.price != 0 : request.price < lowestPrice) || request.stopPrice() < 0) {
             return Reason.BAD_PRICE;
         }
-        if (request.quantity <= 0) {
+        if (request.quantity <= 0 && !request.isByAmount()) {
             return Reason.BAD_QUANTITY;
         }
         // A replace leaves a limit order that rests, and may only ask not to trade.

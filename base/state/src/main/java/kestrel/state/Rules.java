@@ -178,6 +178,16 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
+    /** A market buy may have only an amount to spend. */
+    public boolean buyByAmount() {
+        return reach(Rulebook.V0_7);
+    }
+
+    /** A level that its quote's lock does not pay for keeps the lots that it does. Before, it was left out, with all further out. */
+    public boolean cutShortLevels() {
+        return reach(Rulebook.V0_7);
+    }
+
     /** A level's fill names the last quote that asked for the level. */
     public boolean nameLastQuotes() {
         return reach(Rulebook.V0_7);

@@ -49,10 +49,10 @@ public final class Columns {
         return out.text(listing.pairs().get(pair).name());
     }
 
-    /** Two columns. A price of zero, as a market order has, is left empty. */
+    /** Two columns. Each is empty for zero, as a market order has no price and a buy by amount no quantity. */
     public CsvOutput priceAndQuantity(int pair, long price, long quantity) {
         price(pair, price);
-        return quantity(pair, quantity);
+        return quantity == 0 ? out.empty() : quantity(pair, quantity);
     }
 
     /** Empty for zero. */

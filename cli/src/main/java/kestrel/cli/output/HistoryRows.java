@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import kestrel.audit.OrderHistory;
 import kestrel.protocol.Action;
+import kestrel.protocol.Detail;
 import kestrel.protocol.Ladder;
 import kestrel.protocol.LadderChange;
 import kestrel.protocol.LaneRecord;
@@ -205,7 +206,9 @@ public final class HistoryRows implements OrderHistory.Listener {
                     onLevel(
                             stamp,
                             stands ? "resting" : "done",
-                            level.outcome == null ? "" : Words.of(level.outcome),
+                            level.outcome != null
+                                    ? Words.of(level.outcome)
+                                    : level.cut ? Words.of(Detail.SHORT_LOCK) : "",
                             change.pair,
                             change.pairSeq,
                             level.side,

@@ -85,7 +85,7 @@ public final class OrdersCommand implements Runnable {
                 for (ClosedOrder order : page.rows()) {
                     out.number(which.account).number(order.clientOrderId());
                     columns.pair(order.pair()).text(Words.of(order.side()));
-                    if (order.total() == 0) {
+                    if (order.total() == 0 && order.filled() == 0) {
                         out.empty(3);
                     } else {
                         columns.priceAndQuantity(order.pair(), order.price(), order.total());

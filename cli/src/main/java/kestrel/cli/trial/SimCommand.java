@@ -76,6 +76,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--relist", description = "Relist and delist pairs.")
     boolean withRelist;
 
+    /** Off for the same reason (journal/buying-by-amount.md). Use it after a change to market orders or their reports. */
+    @Option(names = "--amounts", description = "Have traders buy by amount too.")
+    boolean withAmounts;
+
     /** Off for the same reason. Use it before a release. */
     @Option(
             names = "--everything",
@@ -171,6 +175,7 @@ public final class SimCommand implements Runnable {
             case TERMS -> withTerms;
             case WRONG_ELECTIONS -> withWrongElections;
             case RELIST -> withRelist;
+            case AMOUNTS -> withAmounts;
             case HALTS, MASS_QUOTES -> false;
         });
         return features;

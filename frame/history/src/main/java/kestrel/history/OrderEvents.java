@@ -189,6 +189,7 @@ public final class OrderEvents {
                 event.price = level.price;
                 event.quantity = level.open();
                 event.outcome = level.outcome;
+                event.detail = level.detail();
                 event.publicId = level.outcome == null ? level.publicId(change.pairSeq) : 0;
                 event.order = level.state();
             }

@@ -260,7 +260,8 @@ final class LedgerCheck {
         return (trade.takerMarket || isWithin(trade.takerSide, trade.price, trade.takerLimit))
                 && isWithin(trade.takerSide.opposite(), trade.price, trade.makerLimit)
                 && trade.quantity > 0
-                && trade.quantity <= Math.min(trade.makerTotal, trade.takerTotal)
+                && trade.quantity <= trade.makerTotal
+                && (trade.isByAmount() ? trade.quoteUnits <= trade.takerLimit : trade.quantity <= trade.takerTotal)
                 && trade.makerAccount != trade.takerAccount;
     }
 

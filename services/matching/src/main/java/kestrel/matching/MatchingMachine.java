@@ -87,7 +87,7 @@ public final class MatchingMachine implements DerivedMachine {
         RestingOrder resting = new RestingOrder(books, extras, quoted);
         Memory latest = memory.addedIn(Rulebook.V0_7);
         publicIds = new PlaceNames(latest, rules);
-        Quoting quoting = new Quoting(pairs, books, publicIds, quoted, resting, limits, phases, overlap, budget);
+        Quoting quoting = new Quoting(pairs, books, publicIds, quoted, resting, limits, phases, overlap, rules, budget);
         protection = new MakerProtection(added, rules, pairs, quoting, budget, results);
         waiting = new WaitingStops(latest, extras.expiries);
         StopOrders stops = new StopOrders(pairs, waiting, limits, results);

@@ -15,6 +15,7 @@ import kestrel.protocol.Quotes;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 import kestrel.state.PairRegistry;
+import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class Quoting {
     private final PriceLimits limits;
     private final Phases phases;
     private final Overlap overlap;
+    private final Rules rules;
     private final WorkBudget budget;
     private final LadderChange change = new LadderChange();
 
@@ -62,7 +64,9 @@ final class Quoting {
             PriceLimits limits,
             Phases phases,
             Overlap overlap,
+            Rules rules,
             WorkBudget budget) {
+        this.rules = rules;
         this.pairs = pairs;
         this.books = books;
         this.publicIds = publicIds;
@@ -176,26 +180,31 @@ final class Quoting {
 
     private void placeSide(Pair pair, int owner, Side side, Request quote, Ladder asked) {
         int last = NONE;
+        // Only under the rules before 0.7.0.
         boolean isShort = false;
         // What does not keep a level out keeps none out that is further from the other side.
         boolean isClear = false;
         for (int index = 0; index < asked.count(side); index++) {
             long price = asked.price(side, index);
             long lots = asked.lots(side, index);
-            long lock = pair.paid(side, price, lots);
             int order = kept[side.ordinal()][index];
             Outcome obstacle = null;
             if (order == NONE && !isClear) {
                 obstacle = obstacle(pair, quote.account, side, price);
                 isClear = obstacle == null;
             }
-            if (obstacle == null && (isShort || lock > change.released(side))) {
-                isShort = true;
-                obstacle = Outcome.SHORT_LOCK;
+            long funded = lots;
+            if (obstacle == null && (isShort || pair.paid(side, price, lots) > change.released(side))) {
+                isShort = !rules.cutShortLevels();
+                funded = isShort ? 0 : change.released(side) / pair.paid(side, price, 1);
+                obstacle = funded == 0 ? Outcome.SHORT_LOCK : null;
             }
             if (obstacle == null) {
-                change.release(side, -lock);
-                order = order == NONE ? add(quote, side, price, lots) : keep(order, lots);
+                change.release(side, -pair.paid(side, price, funded));
+                order = order == NONE ? add(quote, side, price, funded) : keep(order, funded);
+                if (funded < lots) {
+                    change.standing.markCut();
+                }
                 levels.link(owner, side, last, order);
                 last = order;
                 placed++;

@@ -150,12 +150,14 @@ final class Taker {
 
     /** @param isStale whether the order comes too late, or its pair no longer takes its kind */
     void place(Pair pair, Request request, boolean isStale) {
-        Invariant.check(request.quantity > 0 && (request.market || request.price > 0), "an order's terms are positive");
+        Invariant.check(
+                (request.quantity > 0 || request.isByAmount()) && (request.market || request.price > 0),
+                "an order's terms are positive");
         cutShort = false;
         traits = Traits.of(request);
         rates = request.get(OrderField.FEE_RATES);
         firm = request.get(OrderField.FIRM);
-        openLots = request.quantity;
+        openLots = mostLots(request);
         lockedUnits = request.locked;
         if (Traits.has(traits, Extras.ANY)) {
             extras.add(request, traits);
@@ -283,7 +285,7 @@ final class Taker {
             }
         }
         boolean mayRest = mayRest(request);
-        if (openLots == 0) {
+        if (openLots == 0 || (request.isByAmount() && hasSpentItsAmount(pair, request))) {
             endOrder(request, Outcome.FILLED);
         } else if (mayRest && PriceLimits.isBeyond(side, limit, collar)) {
             endOrder(request, Outcome.PRICE_COLLAR);
@@ -336,7 +338,7 @@ final class Taker {
         if (!hasTraded(request) || !rules.endAtOverflow()) {
             return Long.MAX_VALUE;
         }
-        long value = extras.filledValue(request.account, request.order(), traits, request.quantity - openLots);
+        long value = extras.filledValue(request.account, request.order(), traits, filledLots(request));
         return OrderState.lotsBeforeOverflow(value, price);
     }
 
@@ -419,7 +421,7 @@ final class Taker {
         openLots -= lots;
         lockedUnits -= paid + trade.takerReleased;
         Invariant.check(lockedUnits >= 0, "an order's lock pays for its fills");
-        long takerFilled = request.quantity - openLots;
+        long takerFilled = filledLots(request);
         long makerValue = maker.count(trade);
         long takerValue = extras.addFill(
                 request.account,
@@ -476,16 +478,38 @@ final class Taker {
     private void reportState(Request request, boolean evenIfPlain) {
         boolean tracked = targetState.wanted || Traits.has(traits, Traits.TRACKED);
         if (tracked || evenIfPlain) {
-            OrderState state =
-                    extras.describe(request.account, request.order(), request.price, request.quantity, openLots);
+            OrderState state = extras.describe(
+                    request.account,
+                    request.order(),
+                    request.price,
+                    request.quantity,
+                    request.quantity - filledLots(request));
             results.orderState(state);
             targetState.latest = tracked ? state : null;
         }
     }
 
-    /** Of the order being matched. */
+    /** A buy by amount has no quantity of its own, and starts with the most that its pair allows. */
+    private long mostLots(Request request) {
+        if (request.quantity != 0) {
+            return request.quantity;
+        }
+        long most = pairs.get(request.pair).protection().maxLots();
+        return most == 0 ? Long.MAX_VALUE : most;
+    }
+
+    private long filledLots(Request request) {
+        return mostLots(request) - openLots;
+    }
+
+    /** With no ask left, the next price would be no lower than the last. */
+    private boolean hasSpentItsAmount(Pair pair, Request buy) {
+        long next = books.bestPrice(pair.id(), Side.SELL);
+        return filledLots(buy) > 0 && lotsPaidFor(pair, Side.BUY, next != 0 ? next : limits.lastPrice(pair.id())) == 0;
+    }
+
     private boolean hasTraded(Request request) {
-        return openLots < request.quantity && rules.keepTotals();
+        return filledLots(request) > 0 && rules.keepTotals();
     }
 
     private void fillOrKill(Pair pair, Request request) {

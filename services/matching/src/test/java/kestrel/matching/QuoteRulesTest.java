@@ -50,13 +50,21 @@ class QuoteRulesTest {
     }
 
     @Test
-    void theOutermostAreLeftOutIfAFillInFlightLeavesTheLockShort() {
+    void theOutermostAreCutDownIfAFillInFlightLeavesTheLockShort() {
         desk.quote(MAKER, Ladder.builder().ask(100, 3).ask(101, 3).ask(102, 1), 0, 7);
         desk.limit(TAKER, BUY, 2, 100);
 
         assertThat(desk.quote(MAKER, Ladder.builder().ask(100, 3).ask(101, 3).ask(102, 1), 0, 0)
                         .getFirst())
-                .endsWith("#1 sell 3@101 short_lock, #1 sell 1@102 short_lock] leaves [#3 sell 3@100]");
+                .endsWith("#1 sell 1@102 short_lock] leaves [#3 sell 3@100, #1 sell 2@101 cut]");
+    }
+
+    @Test
+    void aCheaperBidGetsWhatTheDearerOneCouldNotUse() {
+        assertThat(desk.quote(MAKER, Ladder.builder().bid(100, 3).bid(90, 1).bid(40, 5), 285, 0)
+                        .getFirst())
+                .isEqualTo(
+                        "quote 1 frees 5/0 ends [#1 buy 1@90 short_lock] leaves [#1 buy 2@100 cut, #1 buy 2@40 cut]");
     }
 
     @Test

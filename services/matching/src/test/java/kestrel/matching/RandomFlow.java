@@ -138,6 +138,10 @@ final class RandomFlow {
         if (isStop && order.market && side == Side.BUY) {
             order.maxSpend = ++order.locked;
         }
+        if (!isStop && order.market && side == Side.BUY && random.nextBoolean()) {
+            order.quantity = 0;
+            order.maxSpend = ++order.locked;
+        }
         if (isStop || !order.market) {
             placed.add(isStop ? order.withStop(price(side.opposite())) : order);
         }
@@ -223,7 +227,10 @@ final class RandomFlow {
         Breaker breaker = bps == 0 ? Breaker.NONE : new Breaker(bps, pick(MILLIS), pick(MILLIS));
         return new Pair(id, "P" + id, 1, 0, lotUnits, tickLotUnits, pick(FEES), pick(FEES), pick(BANDS), 0)
                 .withProtection(new Protection(
-                        pick(COLLARS), random.nextInt(3) == 0 ? 5 * lowestPrice * tickLotUnits : 0, 0, breaker));
+                        pick(COLLARS),
+                        random.nextInt(3) == 0 ? 5 * lowestPrice * tickLotUnits : 0,
+                        random.nextInt(3) == 0 ? 12 : 0,
+                        breaker));
     }
 
     private int pick(int[] values) {

@@ -62,10 +62,17 @@ final class ReferenceShard {
         final long firm;
         long price;
         long total;
+
+        /** For a buy by amount, whose total is zero: the most that it may buy. */
+        long most;
+
         long filled;
         long value;
         long locked;
         boolean level;
+        /** Until that has been reported. */
+        boolean cut;
+
         long lastQuote;
         /** Zero while it has no place. */
         long publicId;
@@ -90,7 +97,7 @@ final class ReferenceShard {
         }
 
         long open() {
-            return total - filled;
+            return Math.max(total, most) - filled;
         }
 
         /** That it can trade at a price while its value stays below the largest number. */
@@ -304,7 +311,10 @@ final class ReferenceShard {
             return;
         }
         if (request.action == Action.NEW) {
-            arrive(new Order(request), Subject.REQUEST);
+            Order order = new Order(request);
+            long allowed = terms(order).protection().maxLots();
+            order.most = order.total > 0 ? 0 : allowed > 0 ? allowed : Long.MAX_VALUE;
+            arrive(order, Subject.REQUEST);
             return;
         }
         if (request.isOfLadder()) {
@@ -550,7 +560,7 @@ final class ReferenceShard {
                         false);
             }
         }
-        if (order.open() == 0) {
+        if (order.open() == 0 || (order.total == 0 && order.filled > 0 && cannotPayForMore(order))) {
             end(order, subject, Outcome.FILLED);
         } else if (order.tif == TimeInForce.IOC) {
             if (order.market && opposite(order).isEmpty()) {
@@ -564,6 +574,13 @@ final class ReferenceShard {
         } else {
             rest(order, subject);
         }
+    }
+
+    private boolean cannotPayForMore(Order buy) {
+        long next = opposite(buy).isEmpty()
+                ? lastPrices.getOrDefault(buy.pair, 0L)
+                : opposite(buy).getFirst().price;
+        return buy.locked < terms(buy).cost(next, 1);
     }
 
     private @Nullable Order firstLeft(List<Order> makers) {
@@ -818,7 +835,7 @@ final class ReferenceShard {
         }
         for (Side side : Side.values()) {
             change.release(side, Quotes.locked(quote, side));
-            boolean isShort = false;
+
             for (int i = 0; i < asked.count(side); i++) {
                 Request terms = new Request()
                         .limit(
@@ -830,7 +847,7 @@ final class ReferenceShard {
                                 asked.price(side, i),
                                 asked.lots(side, i))
                         .with(quote.options());
-                isShort |= place(change, terms, isShort) == Outcome.SHORT_LOCK;
+                place(change, terms);
             }
         }
         levels(change).forEach(level -> level.lastQuote = level.id == Quotes.number(quote) ? 0 : Quotes.number(quote));
@@ -839,30 +856,29 @@ final class ReferenceShard {
         return isTripped ? Outcome.PROTECTION_TRIPPED : ended != null ? ended : otherwise;
     }
 
-    /** Returns why the level is left out, if it is. */
-    private @Nullable Outcome place(LadderChange change, Request terms, boolean isShort) {
+    private void place(LadderChange change, Request terms) {
         Order kept = levels(change).stream()
                 .filter(o -> o.side == terms.side && o.price == terms.price)
                 .findAny()
                 .orElse(null);
         Order level = kept != null ? kept : new Order(terms);
-        long lock = terms(level).paid(terms.side, terms.price, terms.quantity);
-        Outcome obstacle = kept != null ? null : obstacleTo(level);
-        if (obstacle == null && (isShort || lock > change.released(terms.side))) {
-            obstacle = Outcome.SHORT_LOCK;
+        long lots = terms.quantity;
+        while (terms(level).paid(terms.side, terms.price, lots) > change.released(terms.side)) {
+            lots--;
         }
-        if (obstacle != null) {
-            endLevel(change, level, obstacle);
-            return obstacle;
+        Outcome obstacle = kept != null ? null : obstacleTo(level);
+        if (obstacle != null || lots == 0) {
+            endLevel(change, level, obstacle != null ? obstacle : Outcome.SHORT_LOCK);
+            return;
         }
         level.level = true;
-        level.total = level.filled + terms.quantity;
-        level.locked = lock;
-        change.release(terms.side, -lock);
+        level.cut = lots < terms.quantity;
+        level.total = level.filled + lots;
+        level.locked = terms(level).paid(terms.side, terms.price, lots);
+        change.release(terms.side, -level.locked);
         if (kept == null) {
             resting.add(level);
         }
-        return null;
     }
 
     private @Nullable Outcome obstacleTo(Order level) {
@@ -960,6 +976,10 @@ final class ReferenceShard {
         List<Order> levels = levels(change);
         for (Order level : levels) {
             add(change.standing, level, null);
+            if (level.cut) {
+                change.standing.markCut();
+                level.cut = false;
+            }
             level.publicId = level.publicId != 0 ? level.publicId : 100 * change.pairSeq + levels.indexOf(level);
         }
         out.ladder(change);

@@ -38,6 +38,11 @@ public final class DirectChecker implements Checker {
         return history;
     }
 
+    /** For a venue that starts under the rules of 0.6.0, which left a level out whole if its lock was short. */
+    public void allowOldRules() {
+        pairs.allowOldRules();
+    }
+
     @Override
     public long violationCount() {
         return violations.count();

@@ -31,6 +31,10 @@ public record Guards(int collarBps, long minValue, long maxQuantity, Breaker bre
         return side == Side.BUY ? last + width : last - width;
     }
 
+    long mostLots() {
+        return maxQuantity == 0 ? Long.MAX_VALUE : maxQuantity;
+    }
+
     boolean isTooLarge(long quantity) {
         return maxQuantity != 0 && quantity > maxQuantity;
     }

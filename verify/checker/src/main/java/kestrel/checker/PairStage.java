@@ -261,4 +261,8 @@ final class PairStage implements Sink {
             }
         }
     }
+
+    void allowOldRules() {
+        workspace.mayHaveOldRules = true;
+    }
 }

@@ -12,6 +12,7 @@ final class QuoteRules {
     private final Pair pair;
     private final Book book;
     private final Workspace workspace;
+    private final Reports reports;
     private final Ladders ladders;
     private final MakerProtection protection;
     private final Pulls pulls;
@@ -22,6 +23,7 @@ final class QuoteRules {
             Pair pair,
             Book book,
             Workspace workspace,
+            Reports reports,
             Ladders ladders,
             MakerProtection protection,
             Pulls pulls,
@@ -31,6 +33,7 @@ final class QuoteRules {
         this.pair = pair;
         this.book = book;
         this.workspace = workspace;
+        this.reports = reports;
         this.ladders = ladders;
         this.protection = protection;
         this.pulls = pulls;
@@ -189,14 +192,20 @@ final class QuoteRules {
         if (!wanted.isEmpty()) {
             workspace.judgeTerms(pair, request);
         }
+        boolean[] isShort = new boolean[money.length];
         for (int i = 0; i < orders.length; i++) {
             Level level = wanted.get(i);
             boolean kept = orders[i] != Table.NONE;
             Outcome leftOut = kept ? null : obstacleTo(request, level, lastPrice);
             if (leftOut == null) {
-                // Once it is overdrawn, it pays for no level further out either.
-                money[level.side().ordinal()] -= ladders.lockOf(level);
-                leftOut = money[level.side().ordinal()] < 0 ? Outcome.SHORT_LOCK : null;
+                int side = level.side().ordinal();
+                long lockOfLot = Money.lock(pair, level.side(), level.price(), 1);
+                long lots = Math.min(level.quantity(), money[side] / lockOfLot);
+                isShort[side] |= lots < level.quantity();
+                lots = isShort[side] && isLeftOutWhole(request, level) ? 0 : lots;
+                money[side] -= lots * lockOfLot;
+                leftOut = lots == 0 ? Outcome.SHORT_LOCK : null;
+                level = lots == 0 ? level : new Level(level.side(), level.price(), lots);
             }
             if (leftOut != null) {
                 ladders.expectDone(
@@ -211,6 +220,14 @@ final class QuoteRules {
         ladder.orders.clear();
         Arrays.stream(orders).filter(order -> order != Table.NONE).forEach(ladder.orders::add);
         ladder.orders.forEach(order -> ladders.expectResting(request, order));
+    }
+
+    /** As releases before 0.7.0 did, with every level further out. */
+    private boolean isLeftOutWhole(Request quote, Level level) {
+        Event next = workspace.mayHaveOldRules ? reports.nextReported(quote.account) : null;
+        return next != null
+                && next.outcome == Outcome.SHORT_LOCK
+                && next.level == (level.side() == Side.BUY ? level.price() : -level.price());
     }
 
     /** Returns, for each wanted level, the order that keeps its place for it, if any. */

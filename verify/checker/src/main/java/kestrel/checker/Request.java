@@ -91,6 +91,10 @@ final class Request {
     @Nullable
     Request next;
 
+    boolean isByAmount() {
+        return action == Action.MARKET && side == Side.BUY && quantity == 0 && maxSpend > 0 && stopPrice == 0;
+    }
+
     @Override
     public String toString() {
         String terms = switch (action) {
@@ -101,7 +105,7 @@ final class Request {
             case QUOTE -> String.valueOf(quote);
             case PROTECT -> "protection of " + quantity + " in " + windowMicros + " us";
             case PHASE -> String.valueOf(step);
-            case MARKET -> "MARKET " + side + " " + quantity;
+            case MARKET -> "MARKET " + side + (isByAmount() ? " for " + maxSpend : " " + quantity);
             default -> action + " " + side + " " + quantity + " at " + price;
         };
         return "account " + account + " request " + id + " (" + terms + (stopPrice == 0 ? "" : ", from " + stopPrice)

@@ -40,7 +40,7 @@ final class Rules {
         stops = new Stops(pair, workspace);
         ladders = new Ladders(pair, book, workspace, reports, lineage);
         protection = new MakerProtection(pair, workspace, ladders, reports, lineage);
-        quotes = new QuoteRules(pair, book, workspace, ladders, protection, pulls, phases, lineage);
+        quotes = new QuoteRules(pair, book, workspace, reports, ladders, protection, pulls, phases, lineage);
         expect = new Expectations(pair, book, workspace, reports, ladders, pulls);
         trading = new TradeRules(pair, book, workspace, reports, expect, stops, protection, phases, lineage);
         overflows = new OverflowRules(book, workspace, expect, ladders, phases);
@@ -228,7 +228,9 @@ final class Rules {
 
     private void place(Request order) {
         long lock = lockOf(order);
-        if (order.quantity <= 0 || lock < 0 || (order.price <= 0 && order.action != Action.MARKET)) {
+        if ((order.quantity <= 0 && !order.isByAmount())
+                || lock < 0
+                || (order.price <= 0 && order.action != Action.MARKET)) {
             expect.violation(Promise.TRADING_RULES, order, "was accepted with terms that are not positive or overflow");
             effect.locked = 0;
             return;
@@ -249,7 +251,8 @@ final class Rules {
         } else if (order.stopPrice != 0) {
             placeStop(order, lock);
         } else {
-            effect.rests = trading.execute(order, order.id, order.action, order.quantity, effect.locked) != Table.NONE;
+            long lots = order.isByAmount() ? pair.guards().mostLots() : order.quantity;
+            effect.rests = trading.execute(order, order.id, order.action, lots, effect.locked) != Table.NONE;
         }
     }
 

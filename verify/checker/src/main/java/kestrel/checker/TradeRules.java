@@ -152,6 +152,9 @@ final class TradeRules {
                 return end(request, id, held, Outcome.SELF_TRADE);
             }
         }
+        if (request.isByAmount() && open < quantity && !paysForNextLot(held - effect.paid)) {
+            return end(request, id, held, Outcome.FILLED);
+        }
         if (open == 0 || !action.mayRest()) {
             return end(request, id, held, open == 0 ? Outcome.FILLED : Outcome.EXPIRED);
         }
@@ -159,6 +162,12 @@ final class TradeRules {
             return end(request, id, held, Outcome.PRICE_COLLAR);
         }
         return rest(request, id, action, quantity, open, held);
+    }
+
+    /** With no ask left, the price of the last trade stands for the next. */
+    private boolean paysForNextLot(long units) {
+        int next = book.bestFor(Side.BUY);
+        return units / pair.quotePerTickLot() >= (next == Table.NONE ? lastPrice : book.price(next));
     }
 
     /** Joins an auction, where the order meets only its account's own. */

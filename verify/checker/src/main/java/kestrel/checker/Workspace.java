@@ -19,6 +19,9 @@ final class Workspace {
     /** See {@link Work#PIECE}. */
     final int piece;
 
+    /** See {@link DirectChecker#allowOldRules}. */
+    boolean mayHaveOldRules;
+
     private final Violations violations;
     private final Sink[] accountStages;
     private final long[] words = new long[Effect.WORDS];

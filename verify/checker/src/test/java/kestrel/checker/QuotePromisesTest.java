@@ -70,9 +70,9 @@ class QuotePromisesTest {
             SELL 101 done 1 2 0 6 FILLED
             accepted 1 4 0 0 0
             SELL 99 done 1 4 0 7 WOULD_CROSS
-            SELL 103 done 1 4 0 7 SHORT_LOCK
             BUY 98 resting 1 3 0 7 BUY 98 4
             SELL 102 resting 1 2 0 7 SELL 102 2
+            SELL 103 resting 1 4 0 7 SELL 103 1
             quoted 1 4 0 7 APPLIED 0 100
             limit 2 4 0 BUY IOC 102 2
             quote 1 5 0 BUY 97 1
@@ -81,6 +81,7 @@ class QuotePromisesTest {
             SELL 102 done 1 2 0 8 FILLED
             pulled 1 0 9
             BUY 98 removed 1 3 0 9 CANCELLED PROTECTION
+            SELL 103 removed 1 4 0 9 CANCELLED PROTECTION
             fill 2 4 0 8 BUY 102 2 3 TAKER 0
             done 2 4 0 8 FILLED
             accepted 1 5 0 0 0
@@ -169,7 +170,7 @@ class QuotePromisesTest {
                 new Fault(TRADING_RULES, "a larger level keeps its place", "BUY 98 done 1 2 0 4 CANCELLED\n", ""),
                 new Fault(TRADING_RULES, "the wrong level is named", "BUY 98 done 1 2 0 4", "BUY 99 done 1 2 0 4"),
                 new Fault(TRADING_RULES, "a level crosses", "done 1 4 0 7 WOULD_CROSS", "resting 1 4 0 7 SELL 99 1"),
-                new Fault(TRADING_RULES, "a level that is paid for is left out", "7 APPLIED 0 100", "7 APPLIED 0 200"),
+                new Fault(TRADING_RULES, "a level that is paid for is cut down", "7 APPLIED 0 100", "7 APPLIED 0 200"),
                 new Fault(TRADING_RULES, "a cancel reaches a level", "26 TOO_LATE", "26 APPLIED"),
                 new Fault(LOCKS, "a whole side is locked again", "4 APPLIED 970 0", "4 APPLIED 970 400"),
                 new Fault(LOCKS, "the increase is not locked", "7 APPLIED 0 100", "7 APPLIED 0 0"),

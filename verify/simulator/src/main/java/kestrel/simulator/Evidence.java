@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import kestrel.checker.Checker;
 import kestrel.checker.DirectChecker;
 import kestrel.checker.FinalState;
 import kestrel.checker.History;
@@ -36,7 +35,7 @@ final class Evidence {
     private final Lateness lateness;
     private final boolean trueClocks;
     private final boolean tracesClients;
-    private final Checker checker;
+    private final DirectChecker checker;
     private final History history;
     private final ClientRecorder witness;
     /** By account and id. */
@@ -69,6 +68,10 @@ final class Evidence {
         witness = new ClientRecorder(history, listing.pairs().size());
         partitions = listing.partitions();
         witness.allowStaleIf(this::mayBeStale);
+    }
+
+    void allowOldRules() {
+        checker.allowOldRules();
     }
 
     void funded(List<Call.Transfers.Row> rows) {

@@ -19,6 +19,8 @@ public enum Feature {
     TERMS,
     /** An operator relists pairs, and delists them for a while. */
     RELIST,
+    /** Traders and FIX sessions buy by amount. */
+    AMOUNTS,
     /** Healthy leaders are deposed many times a second. */
     WRONG_ELECTIONS;
 

@@ -97,7 +97,7 @@ final class FixBooks {
                         markets.priceText(trade.pair, trade.price),
                         markets.quantityText(trade.pair, trade.quantity),
                         markets.quantityText(trade.pair, state.filled()),
-                        markets.quantityText(trade.pair, state.total() - state.filled()),
+                        markets.quantityText(trade.pair, state.open()),
                         FixEngine.TIME.format(Instant.EPOCH.plus(trade.timeMicros(stamp), ChronoUnit.MICROS)));
                 Fill told = fillsOf(settled).poll();
                 if (!settled.equals(told) || rejected.contains(Long.toString(order))) {

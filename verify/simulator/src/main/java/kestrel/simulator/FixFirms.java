@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import kestrel.client.Markets;
 import kestrel.fix.SessionQuotas;
 import kestrel.platform.Platform;
+import kestrel.protocol.Pair;
 import kestrel.protocol.client.Accounts;
 import kestrel.simworld.Host;
 import kestrel.simworld.World;
@@ -39,13 +40,21 @@ final class FixFirms {
     private final Accounts accounts;
     private final RandomGenerator random;
     private final boolean quotes;
+    private final boolean amounts;
     private final Map<String, Platform> gatewayClocks = new HashMap<>();
     private final List<Firm> firms = new ArrayList<>();
     private long lastId = FIRST_ID;
     private boolean trading;
     private boolean stormy = true;
 
-    FixFirms(World world, Scenario scenario, Cluster cluster, Supplier<SessionQuotas> seats, boolean quotes) {
+    FixFirms(
+            World world,
+            Scenario scenario,
+            Cluster cluster,
+            Supplier<SessionQuotas> seats,
+            boolean quotes,
+            boolean amounts) {
+        this.amounts = amounts;
         this.quotes = quotes;
         this.world = world;
         this.scenario = scenario;
@@ -190,6 +199,11 @@ final class FixFirms {
             long account = random.nextLong(FIRST_ACCOUNT, scenario.accountsPerTrader() + 1);
             Order order = new Order(account, id, random.nextInt(scenario.pairs()), Long.toString(id));
             placed.put(id, order);
+            if (amounts && roll == 8) {
+                Pair pair = markets.pair(order.pair);
+                long units = pair.cost(RequestMix.MIDDLE_TICKS, random.nextLong(1, RequestMix.MOST_LOTS));
+                return "35=D|11=" + id + about(order) + "|54=1|40=1|152=" + markets.amountText(pair.quote(), units);
+            }
             recent.add(order);
             if (recent.size() > 8) {
                 recent.removeFirst();

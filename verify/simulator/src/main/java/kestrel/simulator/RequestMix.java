@@ -41,6 +41,7 @@ final class RequestMix {
     private final boolean reusesIds;
     private final boolean quotes;
     private final boolean stops;
+    private final boolean amounts;
     private final boolean limitsValue;
     private long lastId;
 
@@ -48,6 +49,7 @@ final class RequestMix {
         reusesIds = controls.used();
         quotes = controls.has(Feature.QUOTES);
         stops = controls.has(Feature.STOPS);
+        amounts = controls.has(Feature.AMOUNTS);
         limitsValue = controls.has(Feature.TERMS);
         this.random = random;
         this.firstAccount = firstAccount;
@@ -94,6 +96,10 @@ final class RequestMix {
             order = perhapsWithUsedId(order);
         }
         Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        if (amounts && roll >= 80 && roll < 90) {
+            return new Request()
+                    .buyFor(order.account, order.id, order.pair, random.nextLong(1, 2 * MIDDLE_TICKS * MOST_LOTS));
+        }
         if (roll >= 92) {
             long maxSpend = side == Side.BUY && random.nextInt(3) > 0 ? MIDDLE_TICKS * lots() : 0;
             return new Request().market(order.account, order.id, order.pair, side, lots(), maxSpend);

@@ -76,6 +76,7 @@ public final class Run {
     private @Nullable Onlooker onlooker;
     private final @Nullable Drill drill;
     private final boolean massQuotes;
+    private final boolean buysByAmount;
     private boolean stormless;
     private boolean funded;
 
@@ -139,6 +140,7 @@ public final class Run {
                 .toList();
         if (previous != null && !previous.rulebook().includes(Rulebook.V0_7)) {
             traders.forEach(trader -> trader.statements.allowWhatEarlierReleasesLack());
+            evidence.allowOldRules();
         }
         storm = new Storm(world, scenario, cluster, redundancy, traders, treasurer.host());
         ward = new DegradationInjector(seed, world, scenario, cluster, evidence);
@@ -147,6 +149,7 @@ public final class Run {
         elections = controls.has(Feature.WRONG_ELECTIONS) ? new WrongElections(world, cluster) : null;
         usesControls = controls.used();
         massQuotes = controls.has(Feature.MASS_QUOTES);
+        buysByAmount = controls.has(Feature.AMOUNTS);
     }
 
     /** With zero machines, the seed picks a small number. */
@@ -228,7 +231,7 @@ public final class Run {
 
     private Result playWithFix(Supplier<SessionQuotas> seats) {
         evidence.missedReports();
-        fix = new FixFirms(world, scenario, cluster, seats, massQuotes);
+        fix = new FixFirms(world, scenario, cluster, seats, massQuotes, buysByAmount);
         storm.include(fix.hosts());
         return play();
     }

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import kestrel.client.AccountOrders;
 import kestrel.client.Client;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
+import kestrel.protocol.Detail;
+import kestrel.protocol.Ladder;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -199,6 +202,12 @@ public final class Statements {
     }
 
     private void onLevelEvent(Report report, Place place) {
+        if (report.event == Event.RESTING && report.request != null) {
+            boolean isCut = report.quantity < quotedLots(report, Ladder.of(report.request));
+            require(
+                    report.detail == (isCut ? Detail.SHORT_LOCK : null),
+                    report + " is not marked as its quote's lots say");
+        }
         OrderState was = levels.getOrDefault(place, OrderState.NONE);
         long lots = report.event == Event.FILL ? report.quantity : 0;
         long total = report.event == Event.RESTING ? was.filled() + report.quantity : was.total();
@@ -227,6 +236,14 @@ public final class Statements {
                     true);
         }
         versions.add(new Version(report.shard, report.position, place, resting));
+    }
+
+    private static long quotedLots(Report level, Ladder quoted) {
+        Side side = Objects.requireNonNull(level.side);
+        return IntStream.range(0, quoted.count(side))
+                .filter(at -> quoted.price(side, at) == level.levelPrice)
+                .mapToLong(at -> quoted.lots(side, at))
+                .sum();
     }
 
     private void rename(Report done, Request replace) {

@@ -120,6 +120,11 @@ public final class LedgerTrade {
         return this;
     }
 
+    /** See {@link Request#isByAmount}. */
+    public boolean isByAmount() {
+        return takerTotal == 0 && takerMarket && takerSide == Side.BUY;
+    }
+
     public long account(Side side) {
         return side == takerSide ? takerAccount : makerAccount;
     }

@@ -406,6 +406,9 @@ public final class Admission {
     }
 
     private Verdict decideOrder(Attachment from, Request request, Pair pair, boolean pastBarrier) {
+        if (request.isByAmount() && !state.rules.buyByAmount()) {
+            return reject(from, request, Reason.NOT_ACTIVE);
+        }
         int balance = state.subjectOf(request);
         if (balance == NONE && state.balances.findAccount(request.account) == NONE) {
             return reject(from, request, Reason.UNKNOWN_ACCOUNT);

@@ -9,6 +9,7 @@ import kestrel.funds.orders.Orders;
 import kestrel.funds.orders.StopPrices;
 import kestrel.funds.quotes.Ladders;
 import kestrel.protocol.Ladder;
+import kestrel.protocol.Pair;
 import kestrel.protocol.Request;
 import kestrel.protocol.Side;
 
@@ -70,7 +71,7 @@ final class DepthSample {
     }
 
     /** It stops counting at {@code most}. */
-    long ordersMetBy(Request taker, long most) {
+    long ordersMetBy(Request taker, Pair pair, long most) {
 
         if (!crosses(taker)) {
             return 0;
@@ -78,7 +79,10 @@ final class DepthSample {
         int book = bookOf(taker);
         long limit = worstRank(taker);
         long met = 0;
-        long lotsLeft = taker.quantity;
+        // An ask's rank is its price.
+        long lotsLeft = taker.isByAmount()
+                ? taker.maxSpend / pair.tickLotUnits() / Math.max(1, bestRanks[book])
+                : taker.quantity;
         for (int i = starts[book]; i < samples.size() && met < most; i++) {
             Sample sample = samples.get(i);
             if (sample.book != book || sample.rank > limit) {

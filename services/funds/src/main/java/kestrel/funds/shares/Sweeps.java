@@ -49,7 +49,7 @@ public final class Sweeps {
         if (state.phases.of(taker.pair).collects()) {
             return 0;
         }
-        long met = depth.ordersMetBy(taker, MAX_TRADES) + ownOrdersPassed(taker);
+        long met = depth.ordersMetBy(taker, state.pair(taker.pair), MAX_TRADES) + ownOrdersPassed(taker);
         return met > 1 ? met : 0;
     }
 
@@ -72,7 +72,7 @@ public final class Sweeps {
 
     /** One that fails leaves the book as it was, so the next can cost as much again, also in a book too small to be seen. */
     private long reachOfFok(Request fok) {
-        long met = depth.ordersMetBy(fok, MAX_TRADES) + depth.margin();
+        long met = depth.ordersMetBy(fok, state.pair(fok.pair), MAX_TRADES) + depth.margin();
         return Math.min(fok.quantity, Math.min(met, MAX_TRADES)) + ownOrdersPassed(fok);
     }
 

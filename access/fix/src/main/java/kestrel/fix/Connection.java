@@ -12,6 +12,7 @@ import kestrel.fix.wire.Framer;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.Kestrel;
 import kestrel.fix.wire.Oversized;
+import kestrel.fix.wire.Shapes;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class Connection {
     final ClientSocket socket;
     final GuardedThread thread;
     final Wire wire;
+    final Shapes shapes = new Shapes();
     private final SessionQuotas seats;
     private final Framer framer = new Framer();
     private @Nullable Session session;
@@ -177,7 +179,7 @@ public final class Connection {
     }
 
     private void onFrame(ByteBuffer frame) {
-        Fields message = wire.parse(frame);
+        Fields message = wire.parse(frame, shapes);
         // The standard has a garbled message ignored, so that the gap brings it again.
         if (session != null && message != null) {
             session.onMessage(message, frame);

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import kestrel.fix.wire.Fields;
 import kestrel.fix.wire.InvalidField;
 import kestrel.fix.wire.InvalidField.Fault;
+import kestrel.fix.wire.Shapes;
 import kestrel.fix.wire.Validator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Inbound {
     private final Logon logon;
     private final MessageStore store;
     private final Outbound outbound;
+    private final Shapes shapes;
     private final Listener listener;
     private final NavigableMap<Long, byte[]> early = new TreeMap<>();
     private int earlyBytes;
@@ -57,7 +59,14 @@ final class Inbound {
     private long movedNanos;
 
     /** Takes the Logon's own number, which must not be too low. */
-    Inbound(SessionContext context, Logon logon, MessageStore store, Outbound outbound, Listener listener) {
+    Inbound(
+            SessionContext context,
+            Logon logon,
+            MessageStore store,
+            Outbound outbound,
+            Shapes shapes,
+            Listener listener) {
+        this.shapes = shapes;
         this.context = context;
         this.logon = logon;
         this.store = store;
@@ -213,7 +222,7 @@ final class Inbound {
         if (type == FIX44MsgTypes.Reject || type == FIX44MsgTypes.BusinessMessageReject) {
             return;
         }
-        Validator.check(message);
+        shapes.check(message);
         if (Math.abs(context.nowMicros() - message.micros(FIX44Tags.SendingTime)) > Logon.MAX_SKEW_MICROS) {
             throw new InvalidField(FIX44Tags.SendingTime, Fault.TIME);
         }

@@ -489,7 +489,12 @@ final class Session implements SessionContext, Inbound.Listener {
         if (news != null) {
             store.send(news);
         }
-        parts = new Parts(store, outbound, new Inbound(this, logon, store, outbound, this), venue, confirmations);
+        parts = new Parts(
+                store,
+                outbound,
+                new Inbound(this, logon, store, outbound, connection.shapes, this),
+                venue,
+                confirmations);
         venue.start(() -> {
             onHeard();
             clock.onLogonReply();
@@ -591,7 +596,11 @@ final class Session implements SessionContext, Inbound.Listener {
         open.confirmations.restart();
         open.venue.fenceQuestions.restart();
         parts = new Parts(
-                store, outbound, new Inbound(this, again, store, outbound, this), open.venue, open.confirmations);
+                store,
+                outbound,
+                new Inbound(this, again, store, outbound, connection.shapes, this),
+                open.venue,
+                open.confirmations);
     }
 
     /** Returns whether a stall has begun or ended, which changes how the connection is read. */

@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,8 +30,19 @@ final class Dictionary {
 
     static final Dictionary FIX_44 = new Dictionary(read("/FIX44.xml"));
 
-    /** @param codes empty if any value will do */
-    record Field(Format format, List<String> codes, boolean countsGroup) {}
+    /**
+     * @param codes empty if any value will do
+     * @param shortCodes by character, those of them that have only one
+     */
+    record Field(Format format, List<String> codes, BitSet shortCodes, boolean countsGroup) {
+        boolean allows(Value value) {
+            if (codes.isEmpty() || (value.length() == 1 && shortCodes.get(value.charAt(0)))) {
+                return true;
+            }
+            String text = value.toString();
+            return codes.contains(text) || (format == Format.CODES && codes.containsAll(List.of(text.split(" ", -1))));
+        }
+    }
 
     final Layout header;
     final Layout trailer;
@@ -104,7 +116,9 @@ final class Dictionary {
                         .map(value -> value.getAttribute("enum"))
                         .toList();
         tags.put(field.getAttribute("name"), tag);
-        fields[tag] = new Field(Format.named(type), codes, type.equals("NUMINGROUP"));
+        BitSet shortCodes = new BitSet();
+        codes.stream().filter(code -> code.length() == 1).forEach(code -> shortCodes.set(code.charAt(0)));
+        fields[tag] = new Field(Format.named(type), codes, shortCodes, type.equals("NUMINGROUP"));
     }
 
     private Layout fill(Layout layout, Element parent, boolean parentRequired) {

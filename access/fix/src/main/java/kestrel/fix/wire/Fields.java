@@ -19,9 +19,9 @@ public final class Fields {
 
     private final int[] tags = new int[Wire.MAX_QUOTE_FIELDS];
     private final Value[] values = new Value[Wire.MAX_QUOTE_FIELDS];
-    private byte[] lastTime = {};
-    private long lastTimeMicros;
+    private final Timestamps timestamps = new Timestamps();
     private int count;
+    private boolean validated;
     private @Nullable InvalidField defect;
 
     Fields() {
@@ -34,6 +34,7 @@ public final class Fields {
             places[tag < INDEXED_TAGS ? tag : 0] = 0;
         }
         defect = null;
+        validated = false;
     }
 
     Value add(int tag) {
@@ -42,6 +43,15 @@ public final class Fields {
         }
         tags[count] = tag;
         return values[count++];
+    }
+
+    void markValidated() {
+        validated = true;
+    }
+
+    /** Whether it was validated as it was parsed. */
+    boolean isValidated() {
+        return validated;
     }
 
     void noteDefect(int tag, Fault fault) {
@@ -149,24 +159,15 @@ public final class Fields {
 
     /** A UTCTimestamp, in microseconds since the Unix epoch. */
     public long micros(int tag) {
-        Value time = value(tag);
-        if (!isTimestamp(time)) {
+        long micros = timestamps.micros(value(tag));
+        if (micros == Timestamps.INVALID) {
             throw new InvalidField(tag, Fault.FORMAT);
         }
-        return lastTimeMicros;
+        return micros;
     }
 
-    /** Most of a thread's timestamps repeat the one before, which is therefore remembered. */
     boolean isTimestamp(Value time) {
-        if (time.equalsBytes(lastTime)) {
-            return true;
-        }
-        if (!Format.TIMESTAMP.fits(time)) {
-            return false;
-        }
-        lastTime = time.toBytes();
-        lastTimeMicros = Format.micros(time);
-        return true;
+        return timestamps.micros(time) != Timestamps.INVALID;
     }
 
     static long digits(CharSequence text, int from, int to) {

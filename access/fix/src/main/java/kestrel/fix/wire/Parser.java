@@ -23,7 +23,7 @@ final class Parser {
 
     /** Null if the message is garbled: its checksum is wrong, or its third field is not MsgType. */
     @Nullable
-    Fields parse(ByteBuffer frame) {
+    Fields parse(ByteBuffer frame, @Nullable Shapes shapes) {
         byte[] bytes = frame.array();
         int start = frame.arrayOffset() + frame.position();
         int limit = start + frame.remaining();
@@ -37,6 +37,11 @@ final class Parser {
         }
         if (bytes[at] != '3' || bytes[at + 1] != '5' || bytes[at + 2] != '=') {
             return null;
+        }
+        fields.clear();
+        if (shapes != null && shapes.parse(bytes, at, end, fields)) {
+            fields.markValidated();
+            return fields;
         }
         fields.clear();
         messageStart = start;
@@ -103,7 +108,7 @@ final class Parser {
     }
 
     /** It looks at eight bytes at a time, and may so look into the checksum, which follows every field. */
-    private static int endOfField(byte[] bytes, int from) {
+    static int endOfField(byte[] bytes, int from) {
         for (int at = from; ; at += Long.BYTES) {
             long zeroAtDelimiter = Bytes.getLong(bytes, at) ^ LOW_BITS;
             long found = (zeroAtDelimiter - LOW_BITS) & ~zeroAtDelimiter & HIGH_BITS;
@@ -114,7 +119,7 @@ final class Parser {
     }
 
     /** Zero unless the tag is a data field's, which follows its length. */
-    private static int lengthTagOf(int tag) {
+    static int lengthTagOf(int tag) {
         return switch (tag) {
             case FIX44Tags.Signature -> FIX44Tags.SignatureLength;
             case FIX44Tags.SecureData,

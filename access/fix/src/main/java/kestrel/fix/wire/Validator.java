@@ -1,7 +1,6 @@
 package kestrel.fix.wire;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.List;
 import kestrel.fix.wire.InvalidField.Fault;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +82,19 @@ public final class Validator {
         if (field == null) {
             return index + 1;
         }
-        if (!(field.format() == Format.TIMESTAMP
-                ? message.isTimestamp(value)
-                : field.format().fits(value))) {
-            throw new InvalidField(tag, Fault.FORMAT);
-        }
-        if (!field.codes().isEmpty() && !hasKnownCodes(field, value)) {
-            throw new InvalidField(tag, Fault.VALUE);
+        Fault fault = faultOf(field, value, message);
+        if (fault != null) {
+            throw new InvalidField(tag, fault);
         }
         return checkGroup(message, index, field.countsGroup() ? layout.groupCountedBy(tag) : null);
+    }
+
+    /** What is wrong with a value that is not empty, or null. */
+    static @Nullable Fault faultOf(Dictionary.Field field, Value value, Fields message) {
+        if (!field.format().fits(value, message)) {
+            return Fault.FORMAT;
+        }
+        return field.allows(value) ? null : Fault.VALUE;
     }
 
     private static int checkGroup(Fields message, int countIndex, @Nullable Layout entry) {
@@ -117,16 +120,5 @@ public final class Validator {
             throw new InvalidField(message.tagAt(countIndex), Fault.GROUP_COUNT);
         }
         return index;
-    }
-
-    private static boolean hasKnownCodes(Dictionary.Field field, Value value) {
-        List<String> codes = field.codes();
-        for (int i = 0; i < codes.size(); i++) {
-            if (value.is(codes.get(i))) {
-                return true;
-            }
-        }
-        return field.format() == Format.CODES
-                && codes.containsAll(List.of(value.toString().split(" ", -1)));
     }
 }

@@ -1,6 +1,5 @@
 package kestrel.fix.wire;
 
-import java.util.Arrays;
 import kestrel.protocol.Bytes;
 
 /** A view of one field's bytes, a character for each, so that echoing it gives the same bytes. Reused. */
@@ -15,12 +14,18 @@ public final class Value implements CharSequence {
         length = end - start;
     }
 
-    boolean equalsBytes(byte[] other) {
-        return Arrays.equals(bytes, from, from + length, other, 0, other.length);
+    /** The eight characters from this index, the first in the lowest byte. */
+    long eightAt(int index) {
+        return Bytes.getLong(bytes, from + index);
     }
 
-    byte[] toBytes() {
-        return Arrays.copyOfRange(bytes, from, from + length);
+    /** The bytes of the whole message, in which the value starts at {@link #offset}. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public int offset() {
+        return from;
     }
 
     public boolean is(String text) {

@@ -29,8 +29,8 @@ public final class Wire {
     private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
 
     private final TextBuffer text = new TextBuffer(MAX_VALUE_BYTES);
-    private final TimeText sendingTime = new TimeText();
-    private final TimeText otherTime = new TimeText();
+    private final Timestamps sendingTime = new Timestamps();
+    private final Timestamps otherTime = new Timestamps();
 
     /**
      * Null if the message is garbled. Takes what a {@link Framer} gave, and does not consume it.
@@ -38,7 +38,12 @@ public final class Wire {
      * @throws Oversized if there are too many fields, or one is too long
      */
     public @Nullable Fields parse(ByteBuffer frame) {
-        return parser.parse(frame);
+        return parser.parse(frame, null);
+    }
+
+    /** The same, but quicker for a message whose shape its connection has sent before. */
+    public @Nullable Fields parse(ByteBuffer frame, Shapes shapes) {
+        return parser.parse(frame, shapes);
     }
 
     /** Starts a message with its standard header. */
@@ -48,7 +53,7 @@ public final class Wire {
                 .put(FIX44Tags.SenderCompID, sender)
                 .put(FIX44Tags.TargetCompID, target)
                 .put(FIX44Tags.MsgSeqNum, seq)
-                .put(FIX44Tags.SendingTime, sendingTime.of(nowMillis));
+                .put(FIX44Tags.SendingTime, sendingTime.text(nowMillis));
     }
 
     /** Each character stands for one byte, as in a {@link Value}. */
@@ -84,7 +89,7 @@ public final class Wire {
     }
 
     public Wire putTime(int tag, long epochMillis) {
-        return put(tag, otherTime.of(epochMillis));
+        return put(tag, otherTime.text(epochMillis));
     }
 
     /** Frames the message, and adds it to {@code to}. */

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,33 @@ class WireTest {
             assertThatThrownBy(() -> parsed.micros(62)).isInstanceOf(InvalidField.class);
             assertThat(parsed.micros(60)).isEqualTo((NOON - step) * 1000);
         }
+    }
+
+    @Test
+    void aTimestampHasAValidDateAndTimeAndAFractionOfThreeSixOrNineDigits() {
+        assertThat(microsOf("20300131-12:00:00")).isEqualTo((NOON - 7) * 1000);
+        assertThat(microsOf("20300131-12:00:00.007123")).isEqualTo(NOON * 1000 + 123);
+        assertThat(microsOf("20300131-12:00:00.007123999")).isEqualTo(NOON * 1000 + 123);
+        assertThat(microsOf("20300131-11:59:60.007")).isEqualTo((NOON - 1000) * 1000);
+        for (String bad : List.of(
+                "20300131-12:00:00.",
+                "20300131-12:00:00.0070",
+                "20300131-12:00:00,007",
+                "20300131-12:00:00.00712399x",
+                "20300131 12:00:00",
+                "20300131-12.00:00",
+                "20300131-24:00:00",
+                "20300131-1x:00:00",
+                "20300229-12:00:00",
+                "20300131-12:00:0")) {
+            assertThatThrownBy(() -> microsOf(bad), bad).isInstanceOf(InvalidField.class);
+        }
+    }
+
+    private long microsOf(String time) {
+        ByteBuf out = Unpooled.buffer();
+        wire.begin("A", "B", "0", 1, NOON).put(60, time).end(out);
+        return parse(out).micros(60);
     }
 
     private Fields parse(ByteBuf frame) {

@@ -100,7 +100,7 @@ final class Executions {
                 && (cause == null || cause.action != Action.NEW || cause.isTriggered())
                 && event.order != null
                 && !event.order.label().isEmpty()
-                && store.sent.labelOf(event.account, event.clientOrderId) != null;
+                && store.orders.isSent(event.account, event.clientOrderId);
     }
 
     private void onMissed(Report event, MissedFill fill) {
@@ -112,7 +112,7 @@ final class Executions {
             orders.removeOrder(account, id, event.pair);
             row = NONE;
         }
-        String sentAs = store.sent.labelOf(account, id);
+        String sentAs = store.orders.sentLabel(account, id);
         if (row == NONE && !dropCopy && sentAs == null) {
             return;
         }

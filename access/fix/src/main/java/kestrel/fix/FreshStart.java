@@ -265,7 +265,7 @@ final class FreshStart {
                     && (logon.isDropCopy()
                             ? isFollowedByCopy(order)
                             : store.orders.find(account, order.clientOrderId(), order.pair()) != RecordTable.NONE
-                                    || store.sent.labelOf(account, order.clientOrderId()) != null);
+                                    || store.orders.isSent(account, order.clientOrderId()));
         }
     }
 }

@@ -152,7 +152,7 @@ final class GapRepair {
         int row = orders.find(order.account(), order.clientOrderId(), order.pair());
         boolean wanted = logon.isDropCopy()
                 ? FreshStart.isFollowedByCopy(order)
-                : store.sent.labelOf(order.account(), order.clientOrderId()) != null;
+                : store.orders.isSent(order.account(), order.clientOrderId());
         if (row != NONE || wanted) {
             orders.putListed(order, 0);
         }

@@ -49,8 +49,7 @@ final class MessageStore {
 
     final SessionStore sessionStore;
     final OrderTable orders;
-    final SentOrders sent;
-    final TransientClOrdIds names;
+    final OrderNames names;
     final MassScopes scopes;
     final QuotedPairs quoted;
     final EarlierRejects earlierRejects = new EarlierRejects();
@@ -105,11 +104,10 @@ final class MessageStore {
         random = new SplittableRandom(salt);
         this.context = context;
         this.sessionStore = sessionStore;
-        sent = new SentOrders(sessionStore);
-        names = new TransientClOrdIds(sessionStore, this::nextSeq);
         scopes = new MassScopes(sessionStore);
         quoted = new QuotedPairs(sessionStore);
-        orders = new OrderTable(sessionStore, sent, names, trades, salt);
+        orders = new OrderTable(sessionStore, this::nextSeq, trades, salt);
+        names = orders.names;
         messages = new StoredMessages(sessionStore);
         recorded = new ReportCursor(context.markets().listing().shards());
         reportsFrom = new long[recorded.shards()];
@@ -157,8 +155,7 @@ final class MessageStore {
             cursor = null;
             senders.clear();
             attached.clear();
-            sent.clear();
-            names.clear();
+            orders.clearInFlight();
             ended.clear();
             quoted.clear();
             earlierRejects.clear();
@@ -228,7 +225,7 @@ final class MessageStore {
     boolean isOwn(Request accepted, boolean continued) {
         Listing listing = context.markets().listing();
         boolean isNoted = accepted.action == Action.NEW && !continued && !predatesSentOrders;
-        if (isNoted && sent.labelOf(accepted.account, accepted.clientOrderId) == null) {
+        if (isNoted && !orders.isSent(accepted.account, accepted.clientOrderId)) {
             return false;
         }
         // The request may be from before its account moved to a new partition.
@@ -259,17 +256,16 @@ final class MessageStore {
     /** With those that it has left out since. */
     Set<Long> accountsEverInUse() {
         Set<Long> inUse = orders.accountsWithOrders();
-        inUse.addAll(sent.accounts());
         quoted.inUse().forEach(pair -> inUse.add(pair.account()));
         return inUse;
     }
 
     /** Run the result once all that funds has accepted by now has been reported. It forgets what never arrived, or has ended unseen. */
     Runnable markSent(Accounts followed) {
-        long ofOrders = sent.mark();
+        long ofOrders = orders.markSent();
         long ofQuotes = quoted.mark();
         return () -> {
-            sent.dropDecidedBy(ofOrders, followed);
+            orders.dropSentDecidedBy(ofOrders, followed);
             quoted.dropDecidedBy(ofQuotes, followed);
         };
     }
@@ -339,7 +335,7 @@ final class MessageStore {
         accounts = wanted;
         cursor = from;
         tableState = TableState.EXACT;
-        sent.removeAllOf(wanted);
+        orders.dropSent(wanted::contains);
         quoted.dropDecidedBy(quoted.mark(), wanted);
         quoted.assumeOwn();
         Arrays.setAll(reportsFrom, unreported::position);
@@ -539,8 +535,7 @@ final class MessageStore {
         if (kind == SessionStoreRecord.RESTATEMENT) {
             orders.restate(1, Long.MAX_VALUE);
         }
-        sent.restate();
-        names.restate();
+        orders.restateInFlight();
         scopes.restate();
         quoted.restate();
         delivery.restate(sessionStore);
@@ -629,8 +624,6 @@ final class MessageStore {
     }
 
     private void loadSmallTables(SessionStoreRecord kind, Decoder in) {
-        sent.load(kind, in);
-        names.load(kind, in);
         scopes.load(kind, in);
         quoted.load(kind, in);
         earlierRejects.load(kind, in);

@@ -25,7 +25,6 @@ import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
-import kestrel.protocol.Side;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
@@ -322,7 +321,7 @@ final class OrderEntry {
 
     /** The next message may name the order by this replace, whatever becomes of it. */
     private void proposeName(Ticket ticket) {
-        long earlier = store.names.orderOf(ticket.account, ticket.id);
+        long earlier = store.names.transientOf(ticket.account, ticket.id);
         boolean hasOutcome =
                 ticket.possDup && earlier == ticket.target && !store.names.isPending(ticket.account, ticket.id);
         if (!hasOutcome && ticket.id != ticket.target && !store.orders.isInUse(ticket.account, ticket.id)) {
@@ -333,7 +332,7 @@ final class OrderEntry {
 
     /** Funds forgets a replace's ClOrdID in time, although its order still goes by it. */
     private boolean reusesName(Ticket ticket) {
-        return store.orders.isAlias(ticket.account, ticket.id)
+        return store.names.aliasOf(ticket.account, ticket.id) != 0
                 && !((ticket.possDup || ticket.possResend)
                         && ticket.is(FIX44MsgTypes.OrderCancelReplaceRequest)
                         && store.orders.resolve(ticket.account, ticket.id) == ticket.target);
@@ -418,15 +417,11 @@ final class OrderEntry {
 
     private void replace(Fields message, Ticket ticket, RequestOptions options) {
         int row = store.orders.find(ticket.account, ticket.target);
-        SentOrders.Sent sent = store.sent.isOnItsWay(ticket.account, ticket.target)
-                ? store.sent.get(ticket.account, ticket.target)
-                : null;
-        if (message.has(FIX44Tags.ExecInst)
-                && (row != NONE ? store.orders.mayTake(row) : sent != null && sent.mayTake)) {
+        row = row == NONE ? store.orders.findOnItsWay(ticket.account, ticket.target) : row;
+        if (row != NONE && message.has(FIX44Tags.ExecInst) && store.orders.mayTake(row)) {
             throw new InvalidField(FIX44Tags.ExecInst, InvalidField.Fault.VALUE);
         }
-        Side side = row != NONE ? store.orders.side(row) : sent == null ? null : sent.side;
-        if (side != null && message.has(FIX44Tags.Side) && side != Terms.side(ticket)) {
+        if (row != NONE && message.has(FIX44Tags.Side) && store.orders.side(row) != Terms.side(ticket)) {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
         Terms.readReplace(message, ticket, context.markets(), request, options);
@@ -457,7 +452,8 @@ final class OrderEntry {
         }
         if (next.action == Action.NEW && ticket.badTerms == null) {
             store.names.remove(next.account, next.clientOrderId);
-            ticket.sent = store.sent.add(next);
+            store.orders.putSent(next, ticket.clOrdId, ticket.seq);
+            ticket.isSent = true;
         }
         context.wake();
         writeAhead.send(ticket, next);
@@ -608,8 +604,9 @@ final class OrderEntry {
 
     void finish(Ticket ticket, boolean answered) {
         undecided.remove(ticket);
-        if (ticket.sent != null) {
-            store.sent.onDecided(ticket.sent, ticket.accepted);
+        if (ticket.isSent) {
+            store.orders.onSentDecided(ticket.account, ticket.id, ticket.seq, ticket.accepted);
+            statusRequests.onOrderDecided(ticket.account, ticket.id);
         }
         if (answered) {
             store.noteAnswered(ticket.seq);

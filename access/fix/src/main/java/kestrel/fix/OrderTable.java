@@ -1,8 +1,9 @@
 package kestrel.fix;
 
 import static kestrel.state.RecordTable.NONE;
+import static kestrel.state.RecordTable.field;
+import static kestrel.state.RecordTable.setField;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,23 +24,29 @@ import kestrel.protocol.OrderState;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Side;
+import kestrel.protocol.TextIds;
 import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
 import kestrel.protocol.funds.OpenOrder;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a session knows by account and id. Each change goes to its session store. A row is one of:
+ * A session's orders by account and id, each in one flat row from before it is sent until it ends. Each change goes to the session
+ * store. A row is one of:
  *
  * <ul>
- *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it trades, or
- *       because it has fills, which may be reversed;
- *   <li>an <em>alias</em>: the id of the label that a replace gave a trading session's order, for as long as the order has it;
+ *   <li>a <em>sent order</em>, from before it leaves for funds until its first report. The ledger does not say which session placed an
+ *       order, so after a gap only this tells the session's own orders from others of the same account;
+ *   <li>an open order of a trading session, or one that a drop copy follows if it has room: because its events carry no terms until it
+ *       trades, or because it has fills, which may be reversed;
  *   <li>a <em>guard</em>: an account that has a timer running, to cancel its orders on disconnect.
  * </ul>
  *
- * <p>An id is free again once its order has ended, and shards' events come in no order among themselves. So the table can hold
- * two orders of one id on different pairs, the second under a <em>twin key</em>, which is negative.
+ * <p>An id is free again once its order has ended, and shards' events come in no order among themselves. So the table can hold two
+ * orders of one id on different pairs, and an order may be sent under the id of an open one. The second has a <em>twin key</em>,
+ * which is negative.
  */
 final class OrderTable {
     static final int MAX_ORDERS = 500_000;
@@ -68,10 +76,37 @@ final class OrderTable {
      */
     private static final int SEEN = 8;
 
-    private static final int FIELDS = 9;
+    /** How many fields after the first a stored row has. */
+    static final int STORED_TERMS = SEEN;
 
-    /** A label's characters, eight to a field. */
-    private static final int LABEL_FIELDS = RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
+    /** The lowest byte is the label's length, and the rest are flags. */
+    private static final int KIND = 9;
+
+    private static final long LENGTH_MASK = 0xFF;
+    private static final long SENT = 1 << Byte.SIZE;
+
+    /** The label is known to be the text whose hash the order's id is, which spares hashing it again. */
+    private static final long HAS_FIRST_LABEL = SENT << 1;
+
+    /** The label's characters, eight to a field. An order whose label is its own number has none. */
+    private static final int LABEL = 10;
+
+    private static final int FIELDS = LABEL + RequestOptions.MAX_LABEL_CHARS / Long.BYTES;
+
+    // A sent order has no price or fills yet, and uses those fields: for how many of the messages that sent it are
+    // undecided, the
+    // MsgSeqNum of the first of those, and the count of acceptances at its own. Zero stands for any time before this
+    // connection.
+    private static final int UNDECIDED = PRICE;
+    private static final int FIRST_SEQ = FILLED;
+    private static final int ACCEPTED_AT = VALUE;
+    private static final long NEVER = -1;
+
+    /** In place of a pair, for the twin key of a sent order. */
+    private static final int SENT_TWIN = -1;
+
+    /** A restatement counts the slots of the aliases from here, after those of the rows. */
+    private static final int FIRST_ALIAS_SLOT = 1 << 30;
 
     /** Odd and large, so that the twin keys of different pairs lie far apart. */
     private static final long TWIN_STEP = 0x9E3779B97F4A7C15L;
@@ -82,7 +117,7 @@ final class OrderTable {
     private static final int LABEL_BYTES = 1 + RequestOptions.MAX_LABEL_CHARS;
 
     /** A session store shrinks only once the table has been written again, after the last restatement and as many other records. */
-    private static final int TAPE_TIMES = 3;
+    private static final int STORE_TIMES = 3;
 
     /** For the messages that a session keeps, and leaves unconfirmed, when room is short. */
     private static final int LEAST_MESSAGE_BYTES = 32 << 10;
@@ -91,28 +126,36 @@ final class OrderTable {
 
     record Id(long account, long order) {}
 
+    final OrderNames names;
+
     private final SessionStore sessionStore;
-    private final SentOrders sent;
-    private final TransientClOrdIds names;
     private final boolean hasAliases;
     private final RecordTable rows;
-    /** Of the orders whose label is not their own number. */
-    private final RecordTable labels;
+    private final byte[] labelBytes = new byte[RequestOptions.MAX_LABEL_CHARS];
 
-    /** The rows that have been written since a gap last hid their orders' events. Not on the session store. */
+    /** The rows that have been written since a gap last hid their orders' events. Not in the session store. */
     private final BitSet current = new BitSet();
 
-    private int orders;
-    private int twins;
+    /** A bit for each sent order's row. A {@link BitSet} would search all its words whenever it became empty. */
+    private long[] sentRows = {};
 
-    OrderTable(SessionStore sessionStore, SentOrders sent, TransientClOrdIds names, boolean hasAliases, long salt) {
-        this.names = names;
+    private int orders;
+    private int sent;
+    private int labelled;
+    private int twins;
+    private boolean hasWideIds;
+    private long acceptances;
+
+    // A request asks for the id of one text several times.
+    private String hashedText = "";
+    private long hash;
+
+    OrderTable(SessionStore sessionStore, LongSupplier nextSeq, boolean hasAliases, long salt) {
         this.hasAliases = hasAliases;
-        this.sent = sent;
         this.sessionStore = sessionStore;
         Memory memory = new Memory();
         rows = memory.newTable(FIELDS);
-        labels = memory.newTable(LABEL_FIELDS);
+        names = new OrderNames(sessionStore, nextSeq, memory);
         memory.salt(salt);
     }
 
@@ -122,7 +165,7 @@ final class OrderTable {
 
     /** Whether the session store could still shrink, and so take the reports of their ends, if the table had another order. */
     boolean hasRoom() {
-        return neededFor(sent.size() + 1, 0) <= sessionStore.roomBytes();
+        return neededFor(sent + 1, 0) <= sessionStore.roomBytes();
     }
 
     /** The same for only those that are on their way. */
@@ -133,26 +176,24 @@ final class OrderTable {
     /** The same for the replaces that are on their way. The first to rename one of the table's orders adds an alias and a label. */
     boolean hasRoomToRename(long account, long id) {
         int row = find(account, id);
-        boolean grows = row == NONE
-                ? sent.labelOf(account, id) != null
-                : label(row).isEmpty() || idOf(account, label(row)) == id;
-        return !grows || neededFor((long) sent.size() + names.pending(), 0) <= sessionStore.roomBytes();
+        boolean grows = row == NONE ? isSent(account, id) : labelIdOf(row) == id;
+        return !grows || neededFor((long) sent + names.pending(), 0) <= sessionStore.roomBytes();
     }
 
     /** How long the session store may have to become for that. Rows that have gone take room for as long as their restatement is the last. */
     long neededBytes(long restatedBytes) {
-        return neededFor(sent.size(), restatedBytes);
+        return neededFor(sent, restatedBytes);
     }
 
     private long neededFor(long moreOrders, long restatedBytes) {
         long rowBytes = sessionStoreBytes() + moreOrders * (ROW_BYTES + LABEL_BYTES);
         long messageBytes = Math.clamp(sessionStore.roomBytes() / 2, LEAST_MESSAGE_BYTES, MOST_MESSAGE_BYTES);
-        return TAPE_TIMES * Math.max(rowBytes, restatedBytes) + (rowBytes == 0 ? 0 : messageBytes);
+        return STORE_TIMES * Math.max(rowBytes, restatedBytes) + (rowBytes == 0 ? 0 : messageBytes);
     }
 
     /** About the most that a restatement takes. */
     long sessionStoreBytes() {
-        return (long) rows.size() * ROW_BYTES + (long) labels.size() * LABEL_BYTES;
+        return (long) (rows.size() - sent + names.aliases()) * ROW_BYTES + (long) labelled * LABEL_BYTES;
     }
 
     /** The row of an order, or {@code NONE}. */
@@ -168,7 +209,7 @@ final class OrderTable {
             return row;
         }
         int twin = twins == 0 ? NONE : rows.find(account, twinKey(id, pair));
-        return twin != NONE && rows.get(twin, ORDER) == id ? twin : NONE;
+        return isOrder(twin) && rows.get(twin, ORDER) == id ? twin : NONE;
     }
 
     /** The id of a ClOrdID. An order that an earlier release placed or renamed keeps the wider one that it was given. */
@@ -177,14 +218,19 @@ final class OrderTable {
         if (number > 0) {
             return number;
         }
-        long wide = Ids.hash(clOrdId);
-        return rows.find(account, wide) == NONE && names.orderOf(account, wide) == 0 ? Ids.narrow(wide) : wide;
+        long wide = hashOf(clOrdId);
+        boolean isKept =
+                (hasWideIds || names.hasWideIds()) && (isTaken(account, wide) || names.transientOf(account, wide) != 0);
+        return isKept ? wide : Ids.narrow(wide);
     }
 
     /** The id of the order that a client means by this one. */
     long resolve(long account, long id) {
-        int row = rows.find(account, id);
-        long order = row == NONE ? names.orderOf(account, id) : rows.get(row, ORDER);
+        if (find(account, id) != NONE) {
+            return id;
+        }
+        long order = names.aliasOf(account, id);
+        order = order == 0 ? names.transientOf(account, id) : order;
         return order == 0 ? id : order;
     }
 
@@ -193,24 +239,44 @@ final class OrderTable {
         long id = idOf(account, clOrdId);
         long order = resolve(account, id);
         int row = find(account, order);
-        String name = row == NONE ? sent.labelOf(account, order) : label(row);
+        String name = row == NONE ? sentLabel(account, order) : label(row);
         if (name == null || name.equals(clOrdId) || Ids.numberOf(clOrdId) > 0) {
             return order;
         }
         boolean isAnothers = (id == order && row != NONE && rows.get(row, FIRST_NAME) != 0)
                 ? rows.get(row, FIRST_NAME) != checkOf(clOrdId)
                 : !name.isEmpty() && idOf(account, name) == id;
-        return isAnothers ? Ids.hash(clOrdId) : order;
+        return isAnothers ? hashOf(clOrdId) : order;
     }
 
-    boolean isAlias(long account, long id) {
-        int row = rows.find(account, id);
-        return row != NONE && !isOrder(row);
+    /** Whether the id means nothing to the session: it is no order's, whether open or sent, and no name of one. */
+    boolean isUnknown(long account, long id) {
+        return rows.find(account, id) == NONE && (twins == 0 || !isSent(account, id)) && names.isUnknown(account, id);
     }
 
     /** Whether an order that is open, or on its way, goes by this id. */
     boolean isInUse(long account, long id) {
-        return rows.find(account, id) != NONE || sent.labelOf(account, id) != null;
+        return isTaken(account, id) || isSent(account, id);
+    }
+
+    private boolean isTaken(long account, long id) {
+        return find(account, id) != NONE || names.aliasOf(account, id) != 0;
+    }
+
+    private long hashOf(String text) {
+        if (text.isEmpty() || !text.equals(hashedText)) {
+            hashedText = text;
+            hash = Ids.hash(text);
+        }
+        return hash;
+    }
+
+    /** The id of the name that an order goes by. */
+    private long labelIdOf(int row) {
+        long kind = rows.get(row, KIND);
+        return (kind & LENGTH_MASK) == 0 || (kind & HAS_FIRST_LABEL) != 0
+                ? rows.get(row, ORDER)
+                : idOf(rows.keyA(row), label(row));
     }
 
     /** Whether the order can go by this label. Another API may give it one that the session has for another order. */
@@ -331,28 +397,29 @@ final class OrderTable {
         if (old == NONE && !hasAliases && (orders >= MAX_ORDERS || !hasRoom())) {
             return;
         }
-        String oldLabel = old == NONE || !hasAliases ? "" : label(old);
-        boolean renamed = old != NONE && hasAliases && !oldLabel.equals(state.label());
         boolean mayTake = placedToTake || (old != NONE && mayTake(old));
         long firstName = old == NONE ? 0 : rows.get(old, FIRST_NAME);
-        if (renamed && firstName == 0 && !oldLabel.isEmpty() && idOf(account, oldLabel) == id) {
+        String oldLabel = old == NONE || !hasAliases ? state.label() : label(old);
+        boolean renamed = !oldLabel.equals(state.label());
+        long oldLabelId = renamed ? labelIdOf(old) : id;
+        if (renamed && firstName == 0 && !oldLabel.isEmpty() && oldLabelId == id) {
             firstName = checkOf(oldLabel);
         }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
-        int row = put(account, key, id);
+        int row = put(account, key, id, state.label());
         current.set(row);
-        rows.set(row, MARKET, (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0));
-        rows.set(row, PRICE, state.price());
-        rows.set(row, TOTAL, state.total());
-        rows.set(row, FILLED, state.filled());
-        rows.set(row, VALUE, state.valueOrStopPrice());
-        rows.set(row, LISTED_AT, listedAt);
-        rows.set(row, FIRST_NAME, firstName);
-        rows.set(row, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
-        putLabel(account, key, state.label());
+        long fields = rows.edit(row);
+        setField(fields, MARKET, marketOf(pair, side));
+        setField(fields, PRICE, state.price());
+        setField(fields, TOTAL, state.total());
+        setField(fields, FILLED, state.filled());
+        setField(fields, VALUE, state.valueOrStopPrice());
+        setField(fields, LISTED_AT, listedAt);
+        setField(fields, FIRST_NAME, firstName);
+        setField(fields, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
         log(row);
         if (renamed) {
-            retireAlias(account, oldLabel, id);
+            names.retireAlias(account, oldLabelId, id);
             putAlias(account, state.label(), id);
         }
     }
@@ -373,74 +440,161 @@ final class OrderTable {
                 .mapToObj(this::orderOf)
                 .filter(hasEnded)
                 .collect(Collectors.toSet());
-        slots().filter(row -> ended.contains(orderOf(row))).forEach(row -> {
-            if (isOrder(row)) {
-                remove(rows.keyA(row), rows.keyB(row), rows.get(row, ORDER));
-            } else {
-                retire(row);
-            }
-        });
+        slots().filter(row -> isOrder(row) && ended.contains(orderOf(row))).forEach(this::remove);
+        names.retireAliases((account, id) -> ended.contains(new Id(account, names.aliasOf(account, id))));
     }
 
     /** Does nothing if the label's id is in use. */
     void putAlias(long account, String label, long order) {
         long id = hasAliases && !label.isEmpty() ? idOf(account, label) : order;
-        if (id != order && rows.find(account, id) == NONE) {
-            log(put(account, id, order));
-            names.remove(account, id);
+        if (id != order && !isTaken(account, id)) {
+            names.putAlias(account, id, order);
         }
     }
 
     /** Earlier releases made an alias as a replace was sent, and could leave it behind. */
     void retireStrayAliases() {
-        slots().filter(row -> rows.keyB(row) != GUARD && !isOrder(row)).forEach(alias -> {
-            long account = rows.keyA(alias);
-            int order = find(account, rows.get(alias, ORDER));
-            if (order == NONE || idOf(account, nameOf(order)) != rows.keyB(alias)) {
-                retire(alias);
-            }
+        names.retireAliases((account, id) -> {
+            int order = find(account, names.aliasOf(account, id));
+            return order == NONE || labelIdOf(order) != id;
         });
-    }
-
-    private void retireAlias(long account, String label, long order) {
-        int row = hasAliases && !label.isEmpty() ? rows.find(account, idOf(account, label)) : NONE;
-        if (row != NONE && !isOrder(row) && rows.get(row, ORDER) == order) {
-            retire(row);
-        }
-    }
-
-    private void retire(int alias) {
-        Id order = orderOf(alias);
-        long id = rows.keyB(alias);
-        remove(order.account, id, order.order);
-        names.retire(order.account, id, order.order);
-    }
-
-    /** Removes the row of that id, if it is the order's own or one of its aliases. */
-    private void remove(long account, long id, long order) {
-        int row = rows.find(account, id);
-        if (row != NONE && rows.get(row, ORDER) == order) {
-            drop(row);
-            sessionStore.begin(SessionStoreRecord.ROW_GONE).varint(account).varint(id);
-            sessionStore.finish();
-        }
     }
 
     /** With its alias. */
     void removeOrder(long account, long id, int pair) {
         int row = find(account, id, pair);
-        if (row != NONE) {
-            long key = rows.keyB(row);
-            retireAlias(account, label(row), id);
-            remove(account, key, id);
+        if (row == NONE) {
+            return;
+        }
+        long labelId = hasAliases ? labelIdOf(row) : id;
+        if (labelId != id) {
+            names.retireAlias(account, labelId, id);
+        }
+        remove(row);
+    }
+
+    private void remove(int row) {
+        sessionStore.begin(SessionStoreRecord.ROW_GONE).varint(rows.keyA(row)).varint(rows.keyB(row));
+        sessionStore.finish();
+        drop(row);
+    }
+
+    /** For the message of this MsgSeqNum. The order must not reach the funds log before the session store's present end. */
+    void putSent(Request order, String label, long seq) {
+        int row = findSent(order.account, order.clientOrderId);
+        if (row == NONE) {
+            row = insertSent(order.account, order.clientOrderId, label);
+            rows.set(row, ACCEPTED_AT, NEVER);
+        }
+        long fields = rows.edit(row);
+        if (field(fields, UNDECIDED) == 0) {
+            setField(fields, FIRST_SEQ, seq);
+        }
+        setField(fields, UNDECIDED, field(fields, UNDECIDED) + 1);
+        setField(fields, MARKET, marketOf(order.pair, order.side));
+        setField(fields, TOTAL, order.quantity);
+        setField(fields, SEEN, order.tif == TimeInForce.POST_ONLY ? 0 : 1);
+        logSent(row);
+    }
+
+    /** For a message that was {@linkplain #putSent put}. Its order may have been reported since, and another sent with its id. */
+    void onSentDecided(long account, long id, long seq, boolean accepted) {
+        int row = findSent(account, id);
+        if (row == NONE || rows.get(row, UNDECIDED) == 0 || seq < rows.get(row, FIRST_SEQ)) {
+            return;
+        }
+        long undecided = rows.add(row, UNDECIDED, -1);
+        if (accepted) {
+            rows.set(row, ACCEPTED_AT, ++acceptances);
+        } else if (undecided == 0 && rows.get(row, ACCEPTED_AT) == NEVER) {
+            removeSent(row);
         }
     }
 
+    /** Whether the session has sent this order and had no report of it. */
+    boolean isSent(long account, long id) {
+        return findSent(account, id) != NONE;
+    }
+
+    /** Null unless the order {@link #isSent}. */
+    @Nullable
+    String sentLabel(long account, long id) {
+        int row = findSent(account, id);
+        return row == NONE ? null : nameOf(row);
+    }
+
+    /**
+     * The row of an order that this connection has sent, and that has been neither turned down nor reported, or {@code NONE}. It has a
+     * {@link #pair}, which may be unlisted, a {@link #side}, a {@link #total} and {@link #mayTake}.
+     */
+    int findOnItsWay(long account, long id) {
+        int row = findSent(account, id);
+        return row != NONE && (rows.get(row, UNDECIDED) > 0 || rows.get(row, ACCEPTED_AT) > 0) ? row : NONE;
+    }
+
+    /** Whether funds has accepted this sent order from this connection. */
+    boolean isAccepted(long account, long id) {
+        int row = findSent(account, id);
+        return row != NONE && rows.get(row, ACCEPTED_AT) > 0;
+    }
+
+    long total(int row) {
+        return rows.get(row, TOTAL);
+    }
+
+    /** For {@link #dropSentDecidedBy}. */
+    long markSent() {
+        return acceptances;
+    }
+
+    /** For when all that funds had accepted at the mark has been reported. What is left never arrived, or has ended. */
+    void dropSentDecidedBy(long mark, Accounts followed) {
+        sentSlots()
+                .filter(row -> rows.get(row, UNDECIDED) == 0
+                        && rows.get(row, ACCEPTED_AT) <= mark
+                        && followed.contains(rows.keyA(row)))
+                .forEach(this::removeSent);
+    }
+
+    /** The session store needs a restatement afterwards. */
+    void dropSent(LongPredicate accounts) {
+        sentSlots().filter(row -> accounts.test(rows.keyA(row))).forEach(this::drop);
+    }
+
+    private int findSent(long account, long id) {
+        int row = sent == 0 ? NONE : rows.find(account, id);
+        if (!isSent(row) && twins > 0 && sent > 0) {
+            row = rows.find(account, twinKey(id, SENT_TWIN));
+        }
+        return isSent(row) && rows.get(row, ORDER) == id ? row : NONE;
+    }
+
+    private int insertSent(long account, long id, String label) {
+        int row = insert(account, rows.find(account, id) == NONE ? id : twinKey(id, SENT_TWIN), id);
+        if (row / Long.SIZE >= sentRows.length) {
+            sentRows = Arrays.copyOf(sentRows, 2 * (row / Long.SIZE + 1));
+        }
+        sentRows[row / Long.SIZE] |= 1L << row;
+        sent++;
+        rows.set(row, KIND, SENT | HAS_FIRST_LABEL | (putLabel(row, id, label) & LENGTH_MASK));
+        return row;
+    }
+
+    private void removeSent(int row) {
+        sessionStore
+                .begin(SessionStoreRecord.SENT_ORDER_GONE)
+                .varint(rows.keyA(row))
+                .varint(rows.get(row, ORDER));
+        sessionStore.finish();
+        drop(row);
+    }
+
     void setGuarded(long account, boolean guarded) {
+        int row = rows.find(account, GUARD);
         if (guarded) {
-            log(put(account, GUARD, GUARD));
-        } else {
-            remove(account, GUARD, GUARD);
+            log(put(account, GUARD, GUARD, ""));
+        } else if (row != NONE) {
+            remove(row);
         }
     }
 
@@ -450,106 +604,208 @@ final class OrderTable {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** With orders that are open or sent. */
     Set<Long> accountsWithOrders() {
-        return slots().filter(this::isOrder).mapToObj(rows::keyA).collect(Collectors.toCollection(TreeSet::new));
+        return IntStream.concat(slots().filter(this::isOrder), sentSlots())
+                .mapToObj(rows::keyA)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Keeps the guards, and the rows about these orders and these accounts. The session store needs a restatement afterwards. */
+    /** Keeps the guards, the sent orders, and the rows about these orders and these accounts. A restatement must follow. */
     void retain(List<OpenOrder> open, LongPredicate accounts) {
         Set<Id> kept = new HashSet<>();
         open.forEach(order -> kept.add(new Id(order.account(), order.clientOrderId())));
-        slots().filter(row -> rows.keyB(row) != GUARD && !accounts.test(rows.keyA(row)) && !kept.contains(orderOf(row)))
+        OrderNames.OrderTest goes =
+                (account, order) -> !accounts.test(account) && !kept.contains(new Id(account, order));
+        slots().filter(row -> isOrder(row) && goes.test(rows.keyA(row), rows.get(row, ORDER)))
                 .forEach(this::drop);
+        names.dropAliases(goes);
     }
 
-    /** Writes rows again, from this slot on, until the session store has grown by so much. Returns the next slot, or {@code NONE} after the last. */
-    int restate(int firstRow, long bytes) {
-        long start = sessionStore.end();
-        int row = firstRow;
-        for (; row < rows.slotLimit() && sessionStore.end() - start < bytes; row++) {
-            if (rows.inUse(row)) {
-                log(row);
+    /**
+     * Writes rows and aliases again, from this slot on, until the session store has grown by so much. Returns the next slot, or
+     * {@code NONE} after the last.
+     */
+    int restate(int firstSlot, long bytes) {
+        long limit = sessionStore.end() + Math.min(bytes, Integer.MAX_VALUE);
+        int slot = firstSlot;
+        for (; slot < rows.slotLimit() && sessionStore.end() < limit; slot++) {
+            if (rows.inUse(slot) && !isSent(slot)) {
+                log(slot);
             }
         }
-        return row < rows.slotLimit() ? row : NONE;
+        if (slot < rows.slotLimit()) {
+            return slot;
+        }
+        for (slot = Math.max(slot, FIRST_ALIAS_SLOT); slot - FIRST_ALIAS_SLOT < names.slotLimit(); slot++) {
+            if (sessionStore.end() >= limit) {
+                return slot;
+            }
+            names.restateAlias(slot - FIRST_ALIAS_SLOT);
+        }
+        return NONE;
+    }
+
+    /** Writes again what every restatement starts without: the sent orders and the transient names. */
+    void restateInFlight() {
+        sentSlots().forEach(this::logSent);
+        names.restateTransients();
+    }
+
+    /** Forgets those. */
+    void clearInFlight() {
+        dropSent(_ -> true);
+        names.clearTransients();
     }
 
     /** Takes a record of the session store as it is loaded. */
     void load(SessionStoreRecord kind, Decoder in, int format) {
-        if (kind == SessionStoreRecord.RESTATEMENT) {
-            slots().forEach(this::drop);
-        } else if (kind == SessionStoreRecord.ROW) {
-            long account = in.varint();
-            long id = in.varint();
-            int row = put(account, id, id ^ in.varint());
-            for (int field = ORDER + 1; field < (format < 4 ? LISTED_AT : FIELDS); field++) {
-                rows.set(row, field, in.varint());
+        switch (kind) {
+            case RESTATEMENT -> {
+                clearInFlight();
+                slots().forEach(this::drop);
+                names.dropAliases((_, _) -> true);
             }
-            putLabel(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
-        } else if (kind == SessionStoreRecord.ROW_GONE) {
-            drop(rows.find(in.varint(), in.varint()));
+            case GRADUAL_RESTATEMENT -> clearInFlight();
+            case ROW -> loadRow(in.varint(), in.varint(), in, format);
+            case ROW_GONE -> loadGone(in.varint(), in.varint());
+            case ORDER_SENT -> {
+                long account = in.varint();
+                long id = in.varint();
+                drop(findSent(account, id));
+                insertSent(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+            }
+            case SENT_ORDER_GONE -> drop(findSent(in.varint(), in.varint()));
+            case NAME -> names.loadTransient(in);
+            default -> {}
         }
     }
 
-    private int put(long account, long id, long order) {
-        drop(rows.find(account, id));
-        int row = rows.insert(account, id);
-        rows.set(row, ORDER, order);
-        if (isOrder(row)) {
-            orders++;
-            twins += id < 0 ? 1 : 0;
-            sent.onRowWritten(account, order);
+    private void loadRow(long account, long key, Decoder in, int format) {
+        long order = key ^ in.varint();
+        if (order != key && key > 0) {
+            drop(find(account, key));
+            names.loadAlias(account, key, order);
+            return;
         }
+        long[] terms = new long[1 + STORED_TERMS];
+        for (int field = 1; field < (format < 4 ? LISTED_AT : terms.length); field++) {
+            terms[field] = in.varint();
+        }
+        int row = put(account, key, order, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+        for (int field = 1; field < terms.length; field++) {
+            rows.set(row, field, terms[field]);
+        }
+    }
+
+    private void loadGone(long account, long key) {
+        int row = rows.find(account, key);
+        drop(isSent(row) ? NONE : row);
+        names.dropAlias(account, key);
+    }
+
+    /** Returns the row of an open order or a guard, whose terms the caller must set. It is the sent order's row, if there was one. */
+    private int put(long account, long key, long order, String label) {
+        int row = rows.find(account, key);
+        if (twins > 0 && key != GUARD) {
+            int sentTwin = findSent(account, order);
+            drop(sentTwin == row ? NONE : sentTwin);
+        }
+        long before = row == NONE ? SENT : rows.get(row, KIND);
+        if (row == NONE) {
+            row = insert(account, key, order);
+        } else if (isSent(row)) {
+            forgetSent(row);
+        } else {
+            labelled -= (before & LENGTH_MASK) == 0 ? 0 : 1;
+        }
+        if ((before & SENT) != 0 && key != GUARD) {
+            orders++;
+            names.dropAlias(account, key);
+        }
+        long length = putLabel(row, key, label);
+        boolean isSame = length == (before & LENGTH_MASK);
+        labelled += (length & LENGTH_MASK) == 0 ? 0 : 1;
+        rows.set(row, ORDER, order);
+        rows.set(row, KIND, (length & LENGTH_MASK) | (isSame ? before & HAS_FIRST_LABEL : 0));
+        return row;
+    }
+
+    private int insert(long account, long key, long order) {
+        int row = rows.insert(account, key);
+        rows.set(row, ORDER, order);
+        twins += key < 0 ? 1 : 0;
+        hasWideIds |= key >= TextIds.WIDE;
         return row;
     }
 
     private void drop(int row) {
-        if (row != NONE) {
-            orders -= isOrder(row) ? 1 : 0;
-            twins -= rows.keyB(row) < 0 ? 1 : 0;
-            int label = labelRow(row);
-            if (label != NONE) {
-                labels.remove(label);
-            }
-            rows.remove(row);
+        if (row == NONE) {
+            return;
         }
+        if (isSent(row)) {
+            forgetSent(row);
+        } else {
+            orders -= isOrder(row) ? 1 : 0;
+            labelled -= (rows.get(row, KIND) & LENGTH_MASK) == 0 ? 0 : 1;
+        }
+        twins -= rows.keyB(row) < 0 ? 1 : 0;
+        rows.remove(row);
+    }
+
+    private void forgetSent(int row) {
+        sentRows[row / Long.SIZE] &= ~(1L << row);
+        sent--;
     }
 
     private Id orderOf(int row) {
         return new Id(rows.keyA(row), rows.get(row, ORDER));
     }
 
-    private int labelRow(int row) {
-        return labels.size() == 0 ? NONE : labels.find(rows.keyA(row), rows.keyB(row));
+    /** Returns the length of what it has written, which is made negative if the row had other characters. */
+    private long putLabel(int row, long key, String label) {
+        int length = Ids.numberOf(label) == key ? 0 : label.length();
+        if (length == 0) {
+            return 0;
+        }
+        // The rest of the last word must not keep an earlier label's characters.
+        Bytes.putLong(labelBytes, (length - 1) & -Long.BYTES, 0);
+        Bytes.putAscii(labelBytes, 0, label);
+        long fields = rows.edit(row);
+        long changes = 0;
+        for (int at = 0; at < length; at += Long.BYTES) {
+            long eight = Bytes.getLong(labelBytes, at);
+            changes |= eight ^ field(fields, LABEL + at / Long.BYTES);
+            setField(fields, LABEL + at / Long.BYTES, eight);
+        }
+        return changes == 0 ? length : length | Long.MIN_VALUE;
     }
 
-    private void putLabel(long account, long id, String label) {
-        if (!label.isEmpty() && Ids.numberOf(label) != id) {
-            int row = labels.insert(account, id);
-            byte[] bytes = Arrays.copyOf(label.getBytes(StandardCharsets.US_ASCII), RequestOptions.MAX_LABEL_CHARS);
-            for (int field = 0; field < LABEL_FIELDS; field++) {
-                labels.set(row, field, Bytes.getLong(bytes, field * Long.BYTES));
-            }
+    /** Puts the row's label in {@link #labelBytes}, and returns its length. */
+    private int readLabel(int row) {
+        long fields = rows.read(row);
+        int length = (int) (field(fields, KIND) & LENGTH_MASK);
+        for (int at = 0; at < length; at += Long.BYTES) {
+            Bytes.putLong(labelBytes, at, field(fields, LABEL + at / Long.BYTES));
         }
+        return length;
     }
 
     private String label(int row) {
-        int label = labelRow(row);
-        if (label == NONE) {
-            return "";
-        }
-        byte[] bytes = new byte[RequestOptions.MAX_LABEL_CHARS];
-        int length = 0;
-        for (int field = 0; field < LABEL_FIELDS; field++) {
-            for (long chars = labels.get(label, field); chars != 0; chars >>>= Byte.SIZE) {
-                bytes[length++] = (byte) chars;
-            }
-        }
-        return new String(bytes, 0, length, StandardCharsets.US_ASCII);
+        int length = readLabel(row);
+        return length == 0 ? "" : Bytes.getAscii(labelBytes, 0, length);
     }
 
     private boolean isOrder(int row) {
-        return row != NONE && rows.keyB(row) != GUARD && (rows.get(row, ORDER) == rows.keyB(row) || rows.keyB(row) < 0);
+        return row != NONE && rows.keyB(row) != GUARD && !isSent(row);
+    }
+
+    private boolean isSent(int row) {
+        return row != NONE && (rows.get(row, KIND) & SENT) != 0;
+    }
+
+    private static long marketOf(int pair, Side side) {
+        return (pair + 1L) << 1 | (side == Side.SELL ? 1 : 0);
     }
 
     private boolean isOn(int row, int pair) {
@@ -566,22 +822,34 @@ final class OrderTable {
     }
 
     private void log(int row) {
-        Encoder out = sessionStore
-                .begin(SessionStoreRecord.ROW)
-                .varint(rows.keyA(row))
-                .varint(rows.keyB(row));
-        out.varint(rows.keyB(row) ^ rows.get(row, ORDER));
-        for (int field = ORDER + 1; field < FIELDS; field++) {
-            out.varint(rows.get(row, field));
+        long fields = rows.read(row);
+        Encoder out = sessionStore.begin(SessionStoreRecord.ROW);
+        out.varint(rows.keyA(row)).varint(rows.keyB(row)).varint(rows.keyB(row) ^ field(fields, ORDER));
+        for (int field = 1; field <= STORED_TERMS; field++) {
+            out.varint(field(fields, field));
         }
-        String label = label(row);
-        if (!label.isEmpty()) {
-            out.text(label);
+        finishWithLabel(row, out);
+    }
+
+    private void logSent(int row) {
+        Encoder out = sessionStore.begin(SessionStoreRecord.ORDER_SENT);
+        finishWithLabel(row, out.varint(rows.keyA(row)).varint(rows.get(row, ORDER)));
+    }
+
+    private void finishWithLabel(int row, Encoder record) {
+        int length = readLabel(row);
+        if (length > 0) {
+            record.varint(length).raw(labelBytes, 0, length);
         }
         sessionStore.finish();
     }
 
+    /** Of the open orders and the guards. */
     private IntStream slots() {
-        return IntStream.range(1, rows.slotLimit()).filter(rows::inUse);
+        return IntStream.range(1, rows.slotLimit()).filter(row -> rows.inUse(row) && !isSent(row));
+    }
+
+    private IntStream sentSlots() {
+        return BitSet.valueOf(sentRows).stream();
     }
 }

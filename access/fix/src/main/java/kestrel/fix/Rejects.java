@@ -135,12 +135,13 @@ final class Rejects {
 
     /** A report about an order of the session's that has had none of its own yet. */
     PlainMessage pendingNew(Ticket ticket, char execType) {
-        SentOrders.Sent order = store.sent.get(ticket.account, ticket.target);
-        ticket.side = Execution.code(order.side);
+        int row = store.orders.findOnItsWay(ticket.account, ticket.target);
+        int pair = store.orders.pair(row);
+        ticket.side = Execution.code(store.orders.side(row));
         String leaves = "0";
-        if (!UnlistedPair.isCode(order.pair)) {
-            ticket.symbol = context.markets().pair(order.pair).name();
-            leaves = context.markets().quantityText(order.pair, order.quantity);
+        if (!UnlistedPair.isCode(pair)) {
+            ticket.symbol = context.markets().pair(pair).name();
+            leaves = context.markets().quantityText(pair, store.orders.total(row));
         }
         return withoutFills(ticket, execType, Long.toString(ticket.target), OrdStatusValues.PendingNew, leaves);
     }
@@ -211,7 +212,7 @@ final class Rejects {
     private void denyUnreportedDuplicate(Ticket ticket) {
         String text = textOf(Reason.DUPLICATE_ID);
         store.send(
-                store.sent.isAccepted(ticket.account, ticket.target)
+                store.orders.isAccepted(ticket.account, ticket.target)
                         ? pendingNew(ticket, ExecTypeValues.Rejected)
                                 .put(FIX44Tags.OrdRejReason, (long) OrdRejReasonValues.DuplicateOrder)
                                 .put(FIX44Tags.Text, text)
@@ -256,7 +257,7 @@ final class Rejects {
             return store.orders.state(row).filled() == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
         }
         char ended = store.ended.statusOf(ticket.account, ticket.target);
-        return ended == NOT_KNOWN && store.sent.labelOf(ticket.account, ticket.target) != null
+        return ended == NOT_KNOWN && store.orders.isSent(ticket.account, ticket.target)
                 ? OrdStatusValues.PendingNew
                 : ended;
     }

@@ -19,13 +19,13 @@ enum SessionStoreRecord {
     SESSION_MESSAGE,
     NOTICE,
     EXECUTION,
-    /** One of the {@link SentOrders}. */
+    /** A sent order of the {@link OrderTable}. */
     ORDER_SENT,
     /** The key of one that will get no row. */
     SENT_ORDER_GONE,
     /** All of the {@link Delivery}. */
     DELIVERY,
-    /** One of the {@link TransientClOrdIds}. */
+    /** A transient one of the {@link OrderNames}. */
     NAME,
     /** A shard, and the position in its log after which a drop copy's reports start. */
     REPORTS_FROM,

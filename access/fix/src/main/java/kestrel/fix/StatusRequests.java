@@ -58,6 +58,10 @@ final class StatusRequests {
     private final SessionContext context;
     private final Execution execution = new Execution();
     private final SequencedMap<Ticket, Watch> watches = new LinkedHashMap<>();
+
+    /** For the sent orders whose status is asked for. Each completes with the next answer to a message that sent it. */
+    private final Map<OrderTable.Id, CompletableFuture<Boolean>> decisions = new HashMap<>();
+
     private boolean listing;
 
     StatusRequests(VenueSession venue, Logon logon, MessageStore store, Rejects rejects, SessionContext context) {
@@ -127,6 +131,14 @@ final class StatusRequests {
         venue.writeAhead.inTurn(() -> askFate(ticket, MAX_TRIES, done));
     }
 
+    void onOrderDecided(long account, long id) {
+        CompletableFuture<Boolean> awaited =
+                decisions.isEmpty() ? null : decisions.remove(new OrderTable.Id(account, id));
+        if (awaited != null) {
+            awaited.complete(true);
+        }
+    }
+
     void onEvent(Report event) {
         if (watches.isEmpty() || event.side == null || event.missed != null) {
             return;
@@ -162,7 +174,8 @@ final class StatusRequests {
             } else if (latest != null && (triesLeft > 0 || (fate.state() == Fate.State.UNKNOWN && triesLeft == 0))) {
                 askFate(ticket, triesLeft - 1, done);
                 return;
-            } else if (fate.state() == Fate.State.UNKNOWN && store.sent.isOnItsWay(ticket.account, ticket.target)) {
+            } else if (fate.state() == Fate.State.UNKNOWN
+                    && store.orders.findOnItsWay(ticket.account, ticket.target) != NONE) {
                 tellOnceDecided(ticket, triesLeft, done);
                 return;
             } else {
@@ -183,19 +196,21 @@ final class StatusRequests {
 
     /** Funds does not know an order that waits in it. Pending New says that an order is accepted, which this one may never be. */
     private void tellOnceDecided(Ticket ticket, int triesLeft, Runnable done) {
-        if (store.sent.isAccepted(ticket.account, ticket.target)) {
+        if (store.orders.isAccepted(ticket.account, ticket.target)) {
             store.send(rejects.pendingNew(ticket, ExecTypeValues.OrderStatus)
                     .put(FIX44Tags.OrdStatusReqID, ticket.statusRequestId));
             done.run();
             return;
         }
         watches.put(ticket, new Watch(ticket.account, context.nanos(), new HashMap<>()));
-        venue.then(venue.within(DECISION_WAIT, store.sent.whenDecided(ticket.account, ticket.target)), answer -> {
+        CompletableFuture<Boolean> decision = decisions.computeIfAbsent(
+                new OrderTable.Id(ticket.account, ticket.target), _ -> new CompletableFuture<>());
+        venue.then(venue.within(DECISION_WAIT, decision), answer -> {
             watches.remove(ticket);
             if (answer.denial() != null) {
                 rejects.deny(ticket, answer.denial());
                 done.run();
-            } else if (store.sent.isAccepted(ticket.account, ticket.target)) {
+            } else if (store.orders.isAccepted(ticket.account, ticket.target)) {
                 tellOnceDecided(ticket, triesLeft, done);
             } else {
                 askFate(ticket, triesLeft, done);

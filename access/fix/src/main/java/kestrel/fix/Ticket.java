@@ -51,8 +51,8 @@ final class Ticket {
     @Nullable
     QuoteEntry quotes;
 
-    /** For a new order that is on its way. */
-    SentOrders.@Nullable Sent sent;
+    /** Whether it is a new order that the table has as sent. */
+    boolean isSent;
 
     boolean accepted;
 

@@ -112,6 +112,9 @@ final class Execution {
 
     private int flags;
 
+    /** The OrderID of the report that is being rendered, which an ending's ExecID repeats. */
+    private final TextBuffer ownName = new TextBuffer(0);
+
     Execution start(char execType, long newAccount, long id, int newPair, Side newSide, OrderState state) {
         type = execType;
         account = newAccount;
@@ -211,7 +214,7 @@ final class Execution {
             out.varint(firstTrade);
         }
         order.write(out);
-        out.text(origClOrdId).text(reason);
+        out.ascii(origClOrdId).ascii(reason);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> writeTrade(out);
@@ -279,7 +282,8 @@ final class Execution {
         if (isPossResend()) {
             wire.put(FIX44Tags.PossResend, 'Y');
         }
-        wire.put(FIX44Tags.OrderID, name(wire.text()));
+        TextBuffer name = name(ownName.clear());
+        wire.put(FIX44Tags.OrderID, name);
         if (!order.label().isEmpty()) {
             wire.put(FIX44Tags.ClOrdID, order.label());
         } else if (!reason.equals(MISSED) && !reversal) {
@@ -393,7 +397,7 @@ final class Execution {
             case ExecTypeValues.Restated -> level || isFinal(status) ? name(text.put('R')) : text.put('A');
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel ->
                 text.put(maker ? 'M' : 'T').number(tradeSeq);
-            default -> name(text.put('D'));
+            default -> text.put('D').bytes(ownName.array(), ownName.size());
         };
     }
 

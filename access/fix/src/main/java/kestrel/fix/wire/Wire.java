@@ -23,9 +23,19 @@ public final class Wire {
     private static final long[] OPENINGS =
             IntStream.range(0, Fields.INDEXED_TAGS).mapToLong(Wire::opening).toArray();
 
+    /** Room before the body for BeginString and BodyLength, which are written last. */
+    private static final byte[] HEAD_ROOM = new byte[Framer.PREFIX.length + 9];
+
+    private static final long EVERY_OTHER_BYTE = 0x00FF_00FF_00FF_00FFL;
+
+    /** So many bytes can be added before a lane of 16 bits carries into the next. */
+    private static final int BYTES_PER_SUM = 127 * Long.BYTES;
+
+    /** The CheckSum field with the digits 000, from the lowest byte up. */
+    private static final long TRAILER = 0x01_3030_303D_3031L;
+
     private final Parser parser = new Parser();
-    private final TextBuffer head = new TextBuffer(32);
-    /** From the delimiter that follows BodyLength. */
+    /** After its {@link #HEAD_ROOM}, from the delimiter that follows BodyLength. */
     private final TextBuffer body = new TextBuffer(Framer.MAX_BODY_BYTES);
 
     private final TextBuffer text = new TextBuffer(MAX_VALUE_BYTES);
@@ -48,7 +58,7 @@ public final class Wire {
 
     /** Starts a message with its standard header. */
     public Wire begin(String sender, String target, String type, long seq, long nowMillis) {
-        body.clear();
+        body.clear().bytes(HEAD_ROOM, HEAD_ROOM.length);
         return put(FIX44Tags.MsgType, type)
                 .put(FIX44Tags.SenderCompID, sender)
                 .put(FIX44Tags.TargetCompID, target)
@@ -74,7 +84,7 @@ public final class Wire {
 
     /** A number of ticks, lots or units, as the exact decimal that it stands for. */
     public Wire put(int tag, long count, Step step) {
-        field(tag).multiple(count, step);
+        var _ = count == 0 ? field(tag).put('0') : field(tag).multiple(count, step);
         return this;
     }
 
@@ -94,28 +104,33 @@ public final class Wire {
 
     /** Frames the message, and adds it to {@code to}. */
     public void end(ByteBuf to) {
-        body.put(Framer.SOH);
-        head.clear().bytes(Framer.PREFIX, Framer.PREFIX.length).number(body.size() - 1);
-        int sum = (checksum(head.array(), 0, head.size()) + checksum(body.array(), 0, body.size())) & 0xFF;
-        body.put('1').put('0').put('=');
-        body.put('0' + sum / 100).put('0' + sum / 10 % 10).put('0' + sum % 10).put(Framer.SOH);
-        to.writeBytes(head.array(), 0, head.size()).writeBytes(body.array(), 0, body.size());
+        byte[] bytes = body.put(Framer.SOH).array();
+        int start = HEAD_ROOM.length;
+        for (int length = body.size() - start - 1; length > 0; length /= 10) {
+            bytes[--start] = (byte) ('0' + length % 10);
+        }
+        start -= Framer.PREFIX.length;
+        System.arraycopy(Framer.PREFIX, 0, bytes, start, Framer.PREFIX.length);
+        long sum = checksum(bytes, start, body.size());
+        body.packed(TRAILER + ((sum / 100) << 24 | (sum / 10 % 10) << 32 | (sum % 10) << 40));
+        to.writeBytes(body.array(), start, body.size() - start);
     }
 
-    /** The sum of the bytes modulo 256. Eight are added at a time, in four lanes that never carry into each other. */
+    /** The sum of at least eight bytes, modulo 256. Eight are added at a time, in four lanes. */
     static int checksum(byte[] bytes, int from, int to) {
-        long everyOtherByte = 0x00FF_00FF_00FF_00FFL;
-        long lanes = 0;
-        int at = from;
-        for (; at + Long.BYTES <= to; at += Long.BYTES) {
-            long eight = Bytes.getLong(bytes, at);
-            lanes = (lanes + (eight & everyOtherByte) + (eight >>> Byte.SIZE & everyOtherByte)) & everyOtherByte;
+        int rest = (to - from) % Long.BYTES;
+        long lanes = rest == 0 ? 0 : inLanes(Bytes.getLong(bytes, from) << ((Long.BYTES - rest) * Byte.SIZE));
+        for (int at = from + rest; at < to; ) {
+            for (int limit = Math.min(to, at + BYTES_PER_SUM); at < limit; at += Long.BYTES) {
+                lanes += inLanes(Bytes.getLong(bytes, at));
+            }
+            lanes &= EVERY_OTHER_BYTE;
         }
-        int sum = (int) (lanes + (lanes >>> 16) + (lanes >>> 32) + (lanes >>> 48));
-        for (; at < to; at++) {
-            sum += bytes[at];
-        }
-        return sum & 0xFF;
+        return (int) (lanes + (lanes >>> 16) + (lanes >>> 32) + (lanes >>> 48)) & 0xFF;
+    }
+
+    private static long inLanes(long eight) {
+        return (eight & EVERY_OTHER_BYTE) + (eight >>> Byte.SIZE & EVERY_OTHER_BYTE);
     }
 
     private TextBuffer field(int tag) {

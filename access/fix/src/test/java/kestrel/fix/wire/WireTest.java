@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -43,6 +44,15 @@ class WireTest {
             assertThat(parsed.text(58)).isEqualTo(value);
             assertThat(parsed.text(9999)).isEqualTo(value);
             assertThat(parsed.text(1)).isEqualTo("x");
+        }
+    }
+
+    @Test
+    void theChecksumOfALongRunOfHighBytesCarriesNothingBetweenItsLanes() {
+        byte[] bytes = new byte[Framer.MAX_QUOTE_BYTES];
+        Arrays.fill(bytes, (byte) 0xFF);
+        for (int length = Long.BYTES; length < bytes.length; length += length < 3000 ? 1 : 997) {
+            assertThat(Wire.checksum(bytes, 1, 1 + length)).isEqualTo(0xFF * length % 256);
         }
     }
 

@@ -70,6 +70,16 @@ public final class Connection {
         }
     }
 
+    /** Takes no more requests, reports on those that it has taken, and logs the client out. */
+    public void onGatewayStopping() {
+        if (session != null) {
+            thread.atEndOfTurn(session::onGatewayStopping);
+        } else if (!deaf) {
+            deaf = true;
+            socket.close();
+        }
+    }
+
     public void onClosed() {
         if (session != null) {
             thread.atEndOfTurn(session::onDisconnected);

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import kestrel.apis.ApiServer;
 import kestrel.apis.ApiServers;
 import kestrel.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ final class NettySocket extends ChannelInboundHandlerAdapter implements ClientSo
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         connection.onClosed();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event.equals(ApiServer.STOPPING)) {
+            connection.onGatewayStopping();
+        } else {
+            context.fireUserEventTriggered(event);
+        }
     }
 
     /** A reset, or a failed handshake. */

@@ -49,6 +49,8 @@ final class Session implements SessionContext, Inbound.Listener {
     private static final String TAPE_AWAY =
             "shard_recovering: the funds partition that stores this session is away; try later, or another SenderCompID";
 
+    private static final String STOPPING = "not_ready: the gateway is stopping; log on to another";
+
     /** A Logon sits out a failover of its session store's partition. */
     private static final long AWAY_NANOS = 2_000_000_000L;
 
@@ -63,7 +65,7 @@ final class Session implements SessionContext, Inbound.Listener {
         /** Loading the session store, and then catching up. Nothing has been sent. */
         OPENING,
         OPEN,
-        /** The client has logged out or gone, and its last requests are getting their reports. */
+        /** The client has logged out or gone, or the gateway is stopping. The last requests are getting their reports. */
         DRAINING,
         /** Trading has stopped, and the last block is being written and sent. */
         ENDING,
@@ -89,6 +91,7 @@ final class Session implements SessionContext, Inbound.Listener {
 
     private @Nullable SessionStoreSearch search;
     private boolean clientLoggedOut;
+    private boolean gatewayStops;
     private final RetryClock clock;
     private Markets markets;
     private boolean awake;
@@ -254,6 +257,20 @@ final class Session implements SessionContext, Inbound.Listener {
         }
     }
 
+    /** What has not been read stays undecided, so the next connection asks for it again. */
+    void onGatewayStopping() {
+        if (stage == Stage.OPENING) {
+            turnAway(STOPPING);
+        } else if (stage == Stage.OPEN) {
+            gatewayStops = true;
+            enter(Stage.DRAINING);
+        }
+    }
+
+    private void logOutDrained() {
+        logOut(gatewayStops ? STOPPING : "");
+    }
+
     void onDisconnected() {
         if (parts == null || stage == Stage.OPENING) {
             abort();
@@ -368,7 +385,7 @@ final class Session implements SessionContext, Inbound.Listener {
             parts.store.delivery.recordSoon();
             keepAlive(parts, nowNanos);
         } else if (stage == Stage.DRAINING && inStageNanos > DRAIN_NANOS) {
-            logOut("");
+            logOutDrained();
         } else if (stage == Stage.ENDING && inStageNanos > CALL_TIMEOUT.toNanos() && connection.socket.isOpen()) {
             // The client does not read. A last block can still say what it was never sent.
             clientLoggedOut = false;
@@ -535,7 +552,7 @@ final class Session implements SessionContext, Inbound.Listener {
             more |= pace(open);
             checkLimits(store);
         } else if (stage == Stage.DRAINING && open.venue.isSettled()) {
-            logOut("");
+            logOutDrained();
         }
         sayFarewell(open);
         long nowNanos = thread.platform().nanos();

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -57,6 +59,7 @@ final class FixGateway implements Agent, ApiThread {
     private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
+    private final Set<Socket> sockets = new LinkedHashSet<>();
     private @Nullable Directory directory;
     private long timersSet;
 
@@ -96,6 +99,11 @@ final class FixGateway implements Agent, ApiThread {
             }
         }
         return gateways;
+    }
+
+    /** Asks every connection to end, as a gateway that is stopped on purpose does. */
+    void drain() {
+        List.copyOf(sockets).forEach(socket -> socket.fix.onGatewayStopping());
     }
 
     @Override
@@ -167,6 +175,7 @@ final class FixGateway implements Agent, ApiThread {
         @Override
         public void onOpen(Connection connection) {
             link = connection;
+            sockets.add(this);
         }
 
         @Override
@@ -221,6 +230,7 @@ final class FixGateway implements Agent, ApiThread {
             }
             if (!closed) {
                 closed = true;
+                sockets.remove(this);
                 fix.onClosed();
             }
         }

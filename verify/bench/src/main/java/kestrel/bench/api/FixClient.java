@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import kestrel.bench.api.OpenRequests.Open;
 import kestrel.client.Markets;
 import kestrel.fix.wire.Fields;
@@ -252,10 +253,13 @@ final class FixClient implements ApiClient {
 
     private void onLogout(String why) {
         state = "logged out: " + why;
-        if (!why.startsWith("too_slow") && !why.startsWith("timed_out")) {
+        if (Stream.of("too_slow", "timed_out", "not_ready").noneMatch(why::startsWith)) {
             throw new IllegalStateException(describe());
         }
         hangUp();
+        if (why.startsWith("not_ready")) {
+            tick();
+        }
     }
 
     private void resend(long first) {

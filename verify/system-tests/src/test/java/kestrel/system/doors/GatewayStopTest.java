@@ -2,6 +2,7 @@ package kestrel.system.apis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -12,12 +13,14 @@ class GatewayStopTest {
     private static final int ORDERS = 200;
 
     @Test
-    void aStoppedGatewayAnswersWhatItHasTakenAndSendsItsWebSocketsElsewhere() throws InterruptedException {
+    void aStoppedGatewayAnswersWhatItHasTakenAndSendsItsClientsElsewhere() throws InterruptedException, IOException {
         try (TestVenue venue = new TestVenue(false);
                 WebClient web = venue.web(0, venue.folder().trader());
-                WebClient other = venue.web(1, venue.folder().trader())) {
+                WebClient other = venue.web(1, venue.folder().trader());
+                FixPeer firm = new FixPeer(venue.folder(), venue.folder().trader(), "FIRM", "KESTREL")) {
             long account = venue.newAccount();
             String pair = venue.newPair().name();
+            firm.logOn(0, "");
             Socket stream = web.stream("accounts=" + account);
             stream.send(LongStream.rangeClosed(1, ORDERS)
                     .mapToObj(id ->
@@ -28,6 +31,7 @@ class GatewayStopTest {
 
             venue.cluster().processes().stop(List.of("gateway-0"));
 
+            assertThat(firm.expect("35=5").get(58)).startsWith("not_ready: the gateway is stopping");
             assertThat(stream.next("closing").toString()).contains("not_ready", "the gateway is stopping");
             assertThat(stream.closeCode.join()).isEqualTo(4503);
             assertThat(other.get("/v1/orders?account=" + account)

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +36,13 @@ final class MassCancels {
         return !open.isEmpty() && open.stream().anyMatch(mass -> mass.threatens(account));
     }
 
-    void start(Ticket ticket, int pair, RequestOptions options) {
+    void start(Ticket ticket, int pair) {
         Set<Long> accounts = ticket.account != 0 ? Set.of(ticket.account) : scope(ticket, pair);
         store.scopes.put(ticket.seq, accounts);
         MassCancel mass = new MassCancel(pair, accounts, ticket.possDup && ticket.account == 0);
         ticket.mass = mass;
         open.add(mass);
-        accounts.forEach(account ->
-                entry.offer(ticket, part.massCancel(account, ticket.id, pair).with(options)));
+        accounts.forEach(account -> entry.offer(ticket, ticket.mark(part.massCancel(account, ticket.id, pair))));
         if (accounts.isEmpty()) {
             conclude(ticket, mass);
         }
@@ -97,8 +95,7 @@ final class MassCancels {
     /** It has begun in time, so its ValidUntilTime no longer counts. */
     private void retry(Ticket ticket, MassCancel mass, long account) {
         long id = mass.isRenamed(account) ? Ids.of(ticket.origin + "\1" + ticket.clOrdId) : ticket.id;
-        part.massCancel(account, id, mass.pair)
-                .with(RequestOptions.NONE.withOnce().withLabel(ticket.clOrdId));
+        part.massCancel(account, id, mass.pair).withOnce().withLabel(ticket.clOrdId);
         entry.offerAsItIs(ticket, part);
     }
 }

@@ -24,7 +24,6 @@ import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
 import kestrel.protocol.RequestOptions;
-import kestrel.protocol.SelfTrade;
 import kestrel.protocol.UnlistedPair;
 import kestrel.protocol.funds.Fate;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +96,7 @@ final class OrderEntry {
                 store.sessionStore,
                 venue::noteSenders,
                 this::send,
-                (ticket, held) -> onUnsent(ticket, held, Reason.SHARD_RECOVERING));
+                (seq, ticket, held) -> onUnsent(seq, ticket, held, Reason.SHARD_RECOVERING));
         cancelOnDisconnect = new CancelOnDisconnect(venue, logon, store);
     }
 
@@ -116,8 +115,7 @@ final class OrderEntry {
     }
 
     long decidedSeq(long expected) {
-        Ticket first = undecided.first();
-        return (first == null ? expected : first.seq) - 1;
+        return undecided.firstSeq(expected) - 1;
     }
 
     void onRequest(Fields message, long seq) {
@@ -150,11 +148,19 @@ final class OrderEntry {
 
     /** Takes funds' answer to a request. */
     void onAnswer(Report answer) {
-        Ticket ticket = answer.own ? undecided.find(answer.tag) : null;
-        if (ticket == null) {
+        if (!answer.own || !undecided.contains(answer.tag)) {
             return;
         }
         context.wake();
+        Ticket kept = undecided.ticketOf(answer.tag);
+        if (kept == null && answer.event == Event.ACCEPTED) {
+            undecided.remove(answer.tag);
+            if (requireNonNull(answer.request).action == Action.NEW) {
+                onSentDecided(answer.account, answer.clientOrderId, answer.tag, true);
+            }
+            return;
+        }
+        Ticket ticket = kept == null ? restore(answer.tag, requireNonNull(answer.request)) : kept;
         if (ticket.quotes != null && answer.event != Event.UNKNOWN) {
             onPartAnswered(ticket, ticket.quotes, requireNonNull(answer.request), answer.reason, answer.fate);
             return;
@@ -176,6 +182,13 @@ final class OrderEntry {
             // The client has failed, or soon will. The request stays undecided, for the next connection.
             default -> {}
         }
+    }
+
+    /** For a request that was left without its ticket, and needs one now. */
+    private Ticket restore(long seq, Request sent) {
+        Ticket ticket = Ticket.of(seq, sent, context.markets());
+        undecided.add(ticket);
+        return ticket;
     }
 
     private void onOrder(Fields message, Ticket ticket) {
@@ -209,8 +222,7 @@ final class OrderEntry {
         if (!RequestOptions.isLabel(ticket.clOrdId) || !RequestOptions.isLabel(ticket.origClOrdId)) {
             throw new Denied(Reason.BAD_ID);
         }
-        RequestOptions options =
-                new RequestOptions(true, ticket.clOrdId, validUntil(message, ticket), 0, SelfTrade.CANCEL_TAKER);
+        readDeadline(message, ticket);
         if (reusesName(ticket)) {
             turnDown(ticket, Reason.DUPLICATE_ID);
             return;
@@ -218,7 +230,7 @@ final class OrderEntry {
         Markets markets = context.markets();
         switch (ticket.type.charAt(0)) {
             case FIX44MsgTypes.NewOrderSingle -> {
-                Terms.readOrder(message, ticket, markets, request, options);
+                Terms.readOrder(message, ticket, markets, request);
                 if (ticket.badTerms == null) {
                     place(ticket);
                 } else {
@@ -227,14 +239,12 @@ final class OrderEntry {
             }
             case FIX44MsgTypes.OrderCancelRequest -> {
                 request.cancel(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target);
-                offer(ticket, request.with(options));
+                offer(ticket, ticket.mark(request));
             }
-            case FIX44MsgTypes.OrderCancelReplaceRequest -> replace(message, ticket, options);
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> replace(message, ticket);
             default ->
                 massCancels.start(
-                        ticket,
-                        ticket.symbol.isEmpty() ? Request.ALL_PAIRS : markets.pairOrCode(ticket.symbol),
-                        options);
+                        ticket, ticket.symbol.isEmpty() ? Request.ALL_PAIRS : markets.pairOrCode(ticket.symbol));
         }
     }
 
@@ -248,7 +258,8 @@ final class OrderEntry {
         } else if (ticket.id <= 0) {
             throw new Denied(Reason.BAD_ID);
         }
-        ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store, validUntil(message, ticket));
+        readDeadline(message, ticket);
+        ticket.quotes = QuoteEntry.read(message, ticket, context.markets(), store, ticket.deadline());
         if (ticket.quotes.placesLevels()) {
             offerOnceSafe(ticket);
         } else {
@@ -261,7 +272,7 @@ final class OrderEntry {
         quotes.noteIn(store.quoted);
         context.wake();
         finishIfAnswered(ticket, quotes);
-        quotes.requests().forEach(part -> writeAhead.send(ticket, part));
+        quotes.requests().forEach(part -> writeAhead.send(ticket.seq, ticket, part));
     }
 
     /** What is said of a part must also be true of its first copy, whose fate is read unless it is given. */
@@ -338,11 +349,11 @@ final class OrderEntry {
                         && store.orders.resolve(ticket.account, ticket.id) == ticket.target);
     }
 
-    private long validUntil(Fields message, Ticket ticket) {
-        long asked = message.has(FIX44Tags.ValidUntilTime) ? Math.max(1, message.micros(FIX44Tags.ValidUntilTime)) : 0;
-        ticket.validUntil = asked;
+    private void readDeadline(Fields message, Ticket ticket) {
+        ticket.validUntil =
+                message.has(FIX44Tags.ValidUntilTime) ? Math.max(1, message.micros(FIX44Tags.ValidUntilTime)) : 0;
         if (!ticket.possDup) {
-            return asked;
+            return;
         }
         long firstMicros = clock.firstSentMicros(
                 ticket.seq, message.micros(FIX44Tags.SendingTime), message.micros(FIX44Tags.OrigSendingTime));
@@ -351,7 +362,6 @@ final class OrderEntry {
         // already.
         ticket.rememberedUntil =
                 store.predatesSession(ticket.seq) ? 1 : Math.max(1, firstMicros + RESEND_WINDOW_MICROS);
-        return asked == 0 ? ticket.rememberedUntil : Math.min(asked, ticket.rememberedUntil);
     }
 
     private void place(Ticket ticket) {
@@ -359,7 +369,9 @@ final class OrderEntry {
                 && (store.orders.orders() >= OrderTable.MAX_ORDERS - MAX_UNFINISHED * 2 || !store.orders.hasRoom())) {
             throw new Denied(Reason.TOO_MANY_ORDERS);
         }
-        if (!ticket.possDup && !store.orders.isInUse(ticket.account, ticket.id)) {
+        if (!ticket.possDup
+                && !store.names.isUnknown(ticket.account, ticket.id)
+                && !store.orders.isInUse(ticket.account, ticket.id)) {
             store.names.removeAllOf(ticket.account, ticket.id);
         }
         offerOnceSafe(ticket);
@@ -415,7 +427,7 @@ final class OrderEntry {
         }
     }
 
-    private void replace(Fields message, Ticket ticket, RequestOptions options) {
+    private void replace(Fields message, Ticket ticket) {
         int row = store.orders.find(ticket.account, ticket.target);
         row = row == NONE ? store.orders.findOnItsWay(ticket.account, ticket.target) : row;
         if (row != NONE && message.has(FIX44Tags.ExecInst) && store.orders.mayTake(row)) {
@@ -424,7 +436,7 @@ final class OrderEntry {
         if (row != NONE && message.has(FIX44Tags.Side) && store.orders.side(row) != Terms.side(ticket)) {
             throw new InvalidField(FIX44Tags.Side, InvalidField.Fault.VALUE);
         }
-        Terms.readReplace(message, ticket, context.markets(), request, options);
+        Terms.readReplace(message, ticket, context.markets(), request);
         offer(ticket, request);
     }
 
@@ -440,7 +452,14 @@ final class OrderEntry {
     }
 
     void offerAsItIs(Ticket ticket, Request next) {
-        undecided.add(ticket);
+        // A ticket that waited for funds would be copied by each young collection, and a backlog would so lengthen
+        // itself.
+        boolean isImplied = ticket.isImpliedBy(next) && !undecided.contains(ticket.seq);
+        if (isImplied) {
+            undecided.add(ticket.seq);
+        } else {
+            undecided.add(ticket);
+        }
         // Only copies are compared, and only with what can supersede them.
         boolean compared = next.action == Action.NEW ? ticket.possDup : next.action != Action.CANCEL;
         next.withSequence(compared ? store.sequenceOf(ticket.seq) : 0);
@@ -456,27 +475,33 @@ final class OrderEntry {
             ticket.isSent = true;
         }
         context.wake();
-        writeAhead.send(ticket, next);
+        writeAhead.send(ticket.seq, isImplied ? null : ticket, next);
     }
 
-    private void send(Ticket ticket, Request next) {
+    private void send(long seq, @Nullable Ticket ticket, Request next) {
+        boolean possDup = ticket != null && ticket.possDup;
+        Reason refusal;
         if (next.action != Action.MASS_CANCEL
                 && !UnlistedPair.isCode(next.pair)
                 && !store.isStarted(context.markets().pair(next.pair).shard())) {
-            onUnsent(ticket, next, Reason.SHARD_RECOVERING);
-        } else if (next.action == Action.NEW && !ticket.possDup && !store.orders.hasRoomForSent()) {
+            refusal = Reason.SHARD_RECOVERING;
+        } else if (next.action == Action.NEW && !possDup && !store.orders.hasRoomForSent()) {
             // Funds has granted less than it had offered.
-            onUnsent(ticket, next, Reason.TOO_MANY_ORDERS);
+            refusal = Reason.TOO_MANY_ORDERS;
         } else if (next.action == Action.REPLACE
-                && !ticket.possDup
+                && !possDup
                 && !store.orders.hasRoomToRename(next.account, next.target)) {
-            onUnsent(ticket, next, Reason.TOO_MANY_ORDERS);
-        } else if (!venue.proxy().offer(next, ticket.seq, ticket.possDup || ticket.possResend)) {
-            onUnsent(ticket, next, venue.client().whyNotTaken(next));
+            refusal = Reason.TOO_MANY_ORDERS;
+        } else if (!venue.proxy().offer(next, seq, possDup || (ticket != null && ticket.possResend))) {
+            refusal = venue.client().whyNotTaken(next);
+        } else {
+            return;
         }
+        onUnsent(seq, ticket, next, refusal);
     }
 
-    private void onUnsent(Ticket ticket, Request unsent, Reason reason) {
+    private void onUnsent(long seq, @Nullable Ticket kept, Request unsent, Reason reason) {
+        Ticket ticket = kept == null ? restore(seq, unsent) : kept;
         if (ticket.quotes != null) {
             onPartAnswered(ticket, ticket.quotes, unsent, reason, null);
         } else {
@@ -603,13 +628,17 @@ final class OrderEntry {
     }
 
     void finish(Ticket ticket, boolean answered) {
-        undecided.remove(ticket);
+        undecided.remove(ticket.seq);
         if (ticket.isSent) {
-            store.orders.onSentDecided(ticket.account, ticket.id, ticket.seq, ticket.accepted);
-            statusRequests.onOrderDecided(ticket.account, ticket.id);
+            onSentDecided(ticket.account, ticket.id, ticket.seq, ticket.accepted);
         }
         if (answered) {
             store.noteAnswered(ticket.seq);
         }
+    }
+
+    private void onSentDecided(long account, long id, long seq, boolean accepted) {
+        store.orders.onSentDecided(account, id, seq, accepted);
+        statusRequests.onOrderDecided(account, id);
     }
 }

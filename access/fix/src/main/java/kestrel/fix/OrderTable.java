@@ -249,11 +249,6 @@ final class OrderTable {
         return isAnothers ? hashOf(clOrdId) : order;
     }
 
-    /** Whether the id means nothing to the session: it is no order's, whether open or sent, and no name of one. */
-    boolean isUnknown(long account, long id) {
-        return rows.find(account, id) == NONE && (twins == 0 || !isSent(account, id)) && names.isUnknown(account, id);
-    }
-
     /** Whether an order that is open, or on its way, goes by this id. */
     boolean isInUse(long account, long id) {
         return isTaken(account, id) || isSent(account, id);

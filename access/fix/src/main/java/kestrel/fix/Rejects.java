@@ -99,13 +99,7 @@ final class Rejects {
     /** For a cancel or replace that was accepted, and then could not be applied. */
     void onFailed(Report done, Request request) {
         boolean replace = request.action == Action.REPLACE;
-        Ticket ticket = new Ticket(0, replace ? "G" : "F", false);
-        ticket.clOrdId = request.label().toString();
-        ticket.account = request.account;
-        ticket.id = request.clientOrderId;
-        ticket.target = request.target;
-        ticket.symbol = context.markets().pair(done.pair).name();
-        ticket.origClOrdId = request.targetName().toString();
+        Ticket ticket = Ticket.of(0, request, context.markets());
         String text = done.reasonText() + " pair_seq=" + done.pairSeq;
         if (replace && request.locked != 0) {
             int asset = context.markets().pair(done.pair).paidAsset(request.side);

@@ -338,7 +338,8 @@ final class Session implements SessionContext, Inbound.Listener {
 
     @Override
     public void learn(Markets other) {
-        if (other.listing().pairs().size() >= markets.listing().pairs().size()
+        if (!other.equals(markets)
+                && other.listing().pairs().size() >= markets.listing().pairs().size()
                 && other.listing().assets().size() >= markets.listing().assets().size()
                 && other.listing().partitions() >= markets.listing().partitions()) {
             markets = other;

@@ -11,7 +11,6 @@ import kestrel.fix.wire.Kestrel;
 import kestrel.protocol.OrderType;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;
-import kestrel.protocol.RequestOptions;
 import kestrel.protocol.SelfTrade;
 import kestrel.protocol.Side;
 import kestrel.protocol.TimeInForce;
@@ -49,7 +48,7 @@ final class Terms {
 
     private Terms() {}
 
-    static void readOrder(Fields message, Ticket ticket, Markets markets, Request order, RequestOptions common) {
+    static void readOrder(Fields message, Ticket ticket, Markets markets, Request order) {
         requireBaseCurrency(message, ticket, markets);
         OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "1234"));
         boolean market = type.isMarket();
@@ -71,12 +70,12 @@ final class Terms {
         boolean isIoc = time == '0' || (type == OrderType.STOP_MARKET && time != '4');
         TimeInForce tif = isIoc ? TimeInForce.IOC : timeInForce(time, postOnly);
         order.ofType(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), side(ticket), type, tif);
-        order.with(new RequestOptions(true, common.label(), common.validUntil(), expiresAt, selfTrade));
+        ticket.mark(order).withExpiry(expiresAt).withSelfTrade(selfTrade);
         readAmounts(message, ticket, markets, order);
     }
 
     /** What a replace says of its order's side and expiry goes to funds, which compares it, and cannot change it. */
-    static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace, RequestOptions common) {
+    static void readReplace(Fields message, Ticket ticket, Markets markets, Request replace) {
         requireBaseCurrency(message, ticket, markets);
         OrderType type = typeOf(message.choice(FIX44Tags.OrdType, "234"));
         requireOnlyIf(type.isStop(), message, FIX44Tags.StopPx);
@@ -89,7 +88,8 @@ final class Terms {
         replace.replace(ticket.account, ticket.id, markets.pairOrCode(ticket.symbol), ticket.target, 0, 0);
         replace.tif = postOnly ? TimeInForce.POST_ONLY : TimeInForce.GTC;
         replace.side = side(ticket);
-        replace.with(common.withExpiry(expiresAt))
+        ticket.mark(replace)
+                .withExpiry(expiresAt)
                 .withStatesSide(message.has(FIX44Tags.Side))
                 .withStatesNoExpiry(time == '1');
         readAmounts(message, ticket, markets, replace);

@@ -1,7 +1,11 @@
 package kestrel.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import kestrel.client.Markets;
+import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
+import kestrel.protocol.Request;
+import kestrel.protocol.UnlistedPair;
 import org.jspecify.annotations.Nullable;
 
 /** An incoming request, until it is decided, with what its answer must echo. */
@@ -56,17 +60,45 @@ final class Ticket {
 
     boolean accepted;
 
-    // Its neighbours among the undecided.
-    @Nullable
-    Ticket earlier;
-
-    @Nullable
-    Ticket later;
-
     Ticket(long seq, String type, boolean possDup) {
         this.seq = seq;
         this.type = type;
         this.possDup = possDup;
+    }
+
+    /** The ticket of an order, cancel or replace on a listed pair, as far as the request tells it. */
+    static Ticket of(long seq, Request request, Markets markets) {
+        Action action = request.action;
+        Ticket ticket = new Ticket(seq, action == Action.NEW ? "D" : action == Action.CANCEL ? "F" : "G", false);
+        ticket.clOrdId = request.label().toString();
+        ticket.origClOrdId = request.targetName().toString();
+        ticket.symbol = markets.pair(request.pair).name();
+        ticket.side = Execution.code(request.side);
+        ticket.account = request.account;
+        ticket.id = request.clientOrderId;
+        ticket.target = request.target;
+        ticket.earlierOrder = action == Action.REPLACE ? 0 : NO_PROPOSAL;
+        ticket.isSent = action == Action.NEW;
+        return ticket;
+    }
+
+    /** Whether {@link #of} would bring back all that an answer to the request needs. */
+    boolean isImpliedBy(Request request) {
+        return !possDup
+                && !possResend
+                && mass == null
+                && !UnlistedPair.isCode(request.pair)
+                && earlierOrder == (request.action == Action.REPLACE ? 0 : NO_PROPOSAL);
+    }
+
+    /** Gives a request the options that every one of this message's has. Call it after the method that sets the terms. */
+    Request mark(Request request) {
+        return request.withOnce().withLabel(clOrdId).withValidUntil(deadline());
+    }
+
+    /** A retry is valid only while funds is sure to remember its first sending. Zero for none. */
+    long deadline() {
+        return !possDup ? validUntil : validUntil == 0 ? rememberedUntil : Math.min(validUntil, rememberedUntil);
     }
 
     boolean is(char messageType) {

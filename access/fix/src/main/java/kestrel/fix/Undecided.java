@@ -1,58 +1,101 @@
 package kestrel.fix;
 
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.Arrays;
+import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** A session's undecided requests, by MsgSeqNum and in the order of their coming. The tickets themselves are the list. */
+/**
+ * A session's undecided requests, in the order of their MsgSeqNums. The usual one has no {@link Ticket} here, since its answer brings
+ * back all that a ticket would hold.
+ */
 final class Undecided {
-    private final Long2ObjectHashMap<Ticket> bySeq = new Long2ObjectHashMap<>();
-    private @Nullable Ticket first;
-    private @Nullable Ticket last;
+    /** Set in the entry of a request that has been decided ahead of an earlier one. */
+    private static final long DECIDED = 1;
+
+    /** From {@link #first} up to {@link #end}, twice each MsgSeqNum. */
+    private long[] entries = new long[4];
+
+    private @Nullable Ticket[] tickets = new Ticket[entries.length];
+    private int first;
+    private int end;
+    private int size;
 
     int size() {
-        return bySeq.size();
+        return size;
+    }
+
+    long firstSeq(long ifNone) {
+        return size == 0 ? ifNone : entries[first] >> 1;
+    }
+
+    boolean contains(long seq) {
+        return indexOf(seq) >= 0;
     }
 
     @Nullable
-    Ticket first() {
-        return first;
+    Ticket ticketOf(long seq) {
+        int index = indexOf(seq);
+        return index < 0 ? null : tickets[index];
     }
 
-    @Nullable
-    Ticket find(long seq) {
-        return first != null && first.seq == seq ? first : bySeq.get(seq);
-    }
-
-    /** Does nothing if it is there already. */
+    /** Keeps the ticket, also if its request is there already. */
     void add(Ticket ticket) {
-        if (bySeq.put(ticket.seq, ticket) != null) {
-            return;
+        int index = indexOf(ticket.seq);
+        if (index < 0) {
+            add(ticket.seq);
+            index = end - 1;
         }
-        ticket.earlier = last;
-        if (last == null) {
-            first = ticket;
-        } else {
-            last.later = ticket;
+        tickets[index] = ticket;
+    }
+
+    void add(long seq) {
+        Invariant.check(size == 0 || entries[end - 1] >> 1 < seq, "requests come in the order of their numbers");
+        if (end == entries.length) {
+            makeRoom();
         }
-        last = ticket;
+        entries[end++] = seq << 1;
+        size++;
     }
 
     /** Does nothing if it is not there. */
-    void remove(Ticket ticket) {
-        if (bySeq.remove(ticket.seq) == null) {
+    void remove(long seq) {
+        int index = indexOf(seq);
+        if (index < 0) {
             return;
         }
-        if (ticket.earlier == null) {
-            first = ticket.later;
-        } else {
-            ticket.earlier.later = ticket.later;
+        entries[index] |= DECIDED;
+        tickets[index] = null;
+        if (--size == 0) {
+            first = 0;
+            end = 0;
         }
-        if (ticket.later == null) {
-            last = ticket.earlier;
-        } else {
-            ticket.later.earlier = ticket.earlier;
+        while (first < end && (entries[first] & DECIDED) != 0) {
+            first++;
         }
-        ticket.earlier = null;
-        ticket.later = null;
+    }
+
+    /** Negative if it is not there. Answers mostly come in order. */
+    private int indexOf(long seq) {
+        if (size == 0 || seq << 1 > entries[end - 1]) {
+            return -1;
+        }
+        return entries[first] == seq << 1 ? first : Arrays.binarySearch(entries, first, end, seq << 1);
+    }
+
+    private void makeRoom() {
+        int kept = 0;
+        for (int index = first; index < end; index++) {
+            if ((entries[index] & DECIDED) == 0) {
+                entries[kept] = entries[index];
+                tickets[kept++] = tickets[index];
+            }
+        }
+        Arrays.fill(tickets, kept, end, null);
+        first = 0;
+        end = kept;
+        if (2 * kept > entries.length) {
+            entries = Arrays.copyOf(entries, 2 * entries.length);
+            tickets = Arrays.copyOf(tickets, entries.length);
+        }
     }
 }

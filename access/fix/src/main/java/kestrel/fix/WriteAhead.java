@@ -1,13 +1,10 @@
 package kestrel.fix;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import kestrel.protocol.Action;
 import kestrel.protocol.Request;
@@ -23,9 +20,15 @@ final class WriteAhead {
     /** How long a cancel waits for a session store in another partition, which may be away while the account's is not. */
     private static final long CANCEL_PATIENCE_NANOS = 2_000_000_000L;
 
-    /** A request, or else an action. Reused. */
+    interface Taker {
+        /** The ticket is null if the request {@linkplain Ticket#isImpliedBy implies} it. */
+        void accept(long seq, @Nullable Ticket ticket, Request request);
+    }
+
+    /** An action, or else a request. Reused. */
     private static final class Held {
         final Request request = new Request();
+        long seq;
         long position;
         long sinceNanos;
 
@@ -39,18 +42,14 @@ final class WriteAhead {
     private final SessionContext context;
     private final SessionStore sessionStore;
     private final LongSupplier sendersEnd;
-    private final BiConsumer<Ticket, Request> sender;
-    private final BiConsumer<Ticket, Request> refuser;
+    private final Taker sender;
+    private final Taker refuser;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final ArrayDeque<Held> spares = new ArrayDeque<>();
     private long passNanos = Long.MIN_VALUE;
 
     WriteAhead(
-            SessionContext context,
-            SessionStore sessionStore,
-            LongSupplier sendersEnd,
-            BiConsumer<Ticket, Request> sender,
-            BiConsumer<Ticket, Request> refuser) {
+            SessionContext context, SessionStore sessionStore, LongSupplier sendersEnd, Taker sender, Taker refuser) {
         this.refuser = refuser;
         this.context = context;
         this.sendersEnd = sendersEnd;
@@ -59,13 +58,14 @@ final class WriteAhead {
     }
 
     /** Copies the request if it must wait. One that the session store has a record of waits to follow all that is on it now. */
-    void send(Ticket ticket, Request request) {
+    void send(long seq, @Nullable Ticket ticket, Request request) {
         boolean isRecorded = request.action == Action.NEW || request.placesLevels();
         if (!isRecorded && held.isEmpty() && sendersEnd.getAsLong() <= sessionStore.durable()) {
-            sender.accept(ticket, request);
+            sender.accept(seq, ticket, request);
             return;
         }
         Held next = hold(isRecorded ? sessionStore.end() : 0);
+        next.seq = seq;
         next.ticket = ticket;
         next.request.copyFrom(request);
         next.sinceNanos = request.cancels() ? context.nanos() : 0;
@@ -84,7 +84,7 @@ final class WriteAhead {
         while (!held.isEmpty() && isDue(held.element())) {
             Held next = held.remove();
             if (next.action == null) {
-                sender.accept(requireNonNull(next.ticket), next.request);
+                sender.accept(next.seq, next.ticket, next.request);
             } else {
                 next.action.run();
             }
@@ -127,7 +127,7 @@ final class WriteAhead {
         List<Held> leaving = new ArrayList<>();
         for (Held each : held.reversed()) {
             Request request = each.request;
-            if (each.ticket != null
+            if (each.action == null
                     && (accounts.contains(request.account)
                             || (request.cancels()
                                     && context.nanos() - each.sinceNanos >= CANCEL_PATIENCE_NANOS
@@ -138,7 +138,7 @@ final class WriteAhead {
         }
         held.removeAll(new HashSet<>(leaving));
         for (Held each : leaving.reversed()) {
-            (each.request.cancels() ? sender : refuser).accept(requireNonNull(each.ticket), each.request);
+            (each.request.cancels() ? sender : refuser).accept(each.seq, each.ticket, each.request);
         }
     }
 

@@ -39,9 +39,7 @@ final class EntryRouter implements Router {
     @Override
     public List<Subscription> route(Feed feed, Decoder entry) {
         served.clear();
-        if (index.isEmpty()) {
-            return served;
-        }
+
         if (result.wrap(entry).isContinued()) {
             index.find(result.request.account, feed, requesters);
             for (int i = 0, count = afforded(requesters, feed); i < count; i++) {
@@ -146,6 +144,7 @@ final class EntryRouter implements Router {
                 reports(makers.found[i], feed).cascade(result.cascade);
             }
         } else if (kind == LaneRecord.PHASE) {
+            feed.concernsEveryone();
             Notice.PhaseChanged notice = new Notice.PhaseChanged(Stamp.micros(feed.stream.stamp()), result.phase());
             for (Subscription each : all) {
                 if (each.takesNotices && !each.accounts.isEmpty() && each.feeds[feed.shard] == feed) {

@@ -3,7 +3,7 @@ package kestrel.gateway;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Set;
+import java.util.SequencedSet;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.client.ReportCursor;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     final int shard;
     final Backend.ShardStream stream;
+    /** Only a live feed has one. */
+    private final @Nullable Tail tail;
 
     /** A congested member that the feed waits for, because it is the only one. */
     @Nullable
@@ -40,11 +42,16 @@ final class Feed {
     private int members;
 
     // Where the stream was before its latest entry.
-    private long positionBefore;
-    private int chainBefore;
-    private long stampBefore;
+    long positionBefore;
+    int chainBefore;
+    long stampBefore;
 
     Feed(int shard, Backend.ShardStream stream) {
+        this(shard, stream, null);
+    }
+
+    Feed(int shard, Backend.ShardStream stream, @Nullable Tail tail) {
+        this.tail = tail;
         this.shard = shard;
         this.stream = stream;
     }
@@ -67,28 +74,56 @@ final class Feed {
         positionBefore = stream.position();
         chainBefore = stream.chain();
         stampBefore = stream.stamp();
-        return stream.next();
+        Decoder entry = stream.next();
+        if (entry != null && tail != null) {
+            tail.keep(this, entry);
+        }
+        return entry;
+    }
+
+    /** The latest entry has something for the account. */
+    void concerns(long account) {
+        if (tail != null) {
+            tail.mention(account);
+        }
+    }
+
+    /** The latest entry may have something for any account. */
+    void concernsEveryone() {
+        if (tail != null) {
+            tail.mentionEveryone();
+        }
+    }
+
+    boolean readsTail() {
+        return stream instanceof Tail.Reading;
     }
 
     /** The subscription must not be behind the stream. */
     void join(Subscription subscription) {
-        joiners.add(new Joiner(subscription.cursor.position(shard), subscription));
-        admitJoiners();
+        if (subscription.cursor.position(shard) > stream.position()) {
+            joiners.add(new Joiner(subscription.cursor.position(shard), subscription));
+        } else {
+            admit(subscription);
+        }
     }
 
     void admitJoiners() {
         while (!joiners.isEmpty() && joiners.element().position <= stream.position()) {
-            Subscription joiner = joiners.remove().subscription;
-            if (joiner.closed) {
-                continue;
-            }
-            if (joiner.cursor.position(shard) == stream.position() && joiner.cursor.chain(shard) == stream.chain()) {
-                joiner.feeds[shard] = this;
-                members++;
-                useIndex(null);
-            } else {
-                joiner.sink.onExpired(shard);
-            }
+            admit(joiners.remove().subscription);
+        }
+    }
+
+    private void admit(Subscription joiner) {
+        if (joiner.closed) {
+            return;
+        }
+        if (joiner.cursor.position(shard) == stream.position() && joiner.cursor.chain(shard) == stream.chain()) {
+            joiner.feeds[shard] = this;
+            members++;
+            useIndex(null);
+        } else {
+            joiner.sink.onExpired(shard);
         }
     }
 
@@ -117,8 +152,9 @@ final class Feed {
     }
 
     /** Closes the stream, and moves its users to {@code homeless}. */
-    void disband(Set<Subscription> all, List<Subscription> homeless) {
-        for (Iterator<Subscription> each = all.iterator(); members > 0; ) {
+    void disband(SequencedSet<Subscription> all, List<Subscription> homeless) {
+        // Those that catch up are mostly the newest.
+        for (Iterator<Subscription> each = all.reversed().iterator(); members > 0; ) {
             Subscription subscription = each.next();
             if (subscription.feeds[shard] == this) {
                 leave(subscription);

@@ -51,7 +51,7 @@ public final class Gateway implements Agent {
                 mesh.network(),
                 new MeshBackend(mesh, leaders),
                 address,
-                Limits.DEFAULT,
+                Limits.DEFAULT.withTailOfAtMost(mesh.spec().tuning().nanos(Setting.RESUME_GRACE_MS)),
                 new MemoryBudget(
                         MemoryBudget.usableBytes(
                                 platform.heapBytes(), mesh.spec().tuning().get(Setting.MEMORY_BYTES)),
@@ -144,6 +144,10 @@ public final class Gateway implements Agent {
         return drain == null || drain.isOver();
     }
 
+    long resumingBytes() {
+        return services == null ? 0 : services.reports.resumingBytes();
+    }
+
     public void report(Vitals out) {
         out.add(Vital.LIVE, live || standsBy());
         // If all gateways gave up for one partition's outage, a load balancer would make it everyone's.
@@ -167,7 +171,7 @@ public final class Gateway implements Agent {
         Venue venue = backend.venue();
         api.standsBy = standsBy();
         if (venue != null && services == null && !api.standsBy) {
-            services = new Services(backend, venue, lease, api.memory, platform::crowdedShare);
+            services = new Services(backend, venue, lease, api.memory, api.limits, platform::crowdedShare);
             graceEndNanos = nowNanos + START_GRACE_NANOS;
         }
         long due = IDLE;

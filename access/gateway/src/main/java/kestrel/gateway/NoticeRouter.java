@@ -26,6 +26,7 @@ final class NoticeRouter implements Router {
     @Override
     public List<Subscription> route(Feed feed, Decoder payload) {
         if (feed.users() == 0) {
+            feed.concernsEveryone();
             return List.of();
         }
         Backend.ShardStream stream = feed.stream;
@@ -43,6 +44,7 @@ final class NoticeRouter implements Router {
             Consumer<Subscription> give = member ->
                     shares.computeIfAbsent(member, _ -> new ArrayList<>()).add(event);
             if (event.account() == LaneEvent.EVERYONE) {
+                feed.concernsEveryone();
                 all.stream().filter(any -> feed.equals(any.feeds[feed.shard])).forEach(give);
             } else {
                 index.find(event.account(), feed, owners);

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import kestrel.platform.Agent;
 import kestrel.protocol.Key;
 import kestrel.protocol.Listing;
@@ -28,6 +28,13 @@ final class Reports implements Agent {
 
     /** Longer turns send fewer packets, so they grow by that much for each such time that the backlogs last. */
     private static final long PATIENCE_NANOS = 10_000_000;
+    /**
+     * What replays may do in a turn, and catch-up feeds too, beside what the live feeds last took. However many clients resume, the
+     * live feeds so keep a fixed share of the loop, and nobody else is given a reason to move.
+     */
+    private static final long RESUMING_BYTES = 64 << 10;
+    /** The tail's part of the memory for catching up. */
+    private static final int TAIL_PART = 3;
 
     private static final class Sync {
         final long id;
@@ -40,7 +47,7 @@ final class Reports implements Agent {
         }
     }
 
-    private final Set<Subscription> all = new LinkedHashSet<>();
+    private final SequencedSet<Subscription> all = new LinkedHashSet<>();
     private final SubscriptionIndex index = new SubscriptionIndex();
     private final Map<Subscription, Sync> syncs = new LinkedHashMap<>();
     /** The last is the transfer lane. */
@@ -52,11 +59,15 @@ final class Reports implements Agent {
     private final SubscribedPartitions interest;
     private final FanOutClock crowdClock;
     private final Gaps gaps;
+    private final Tail tail;
+    private final Replays replays;
     private final SubscriptionStarts starts;
     final CursorHorizon horizon;
     private boolean untidy;
     private long tidyNanos;
     private int nextBacklog;
+    private int nextCatchUp;
+    private long resumingBytes;
     private long behindSinceNanos = Long.MAX_VALUE;
 
     Reports(
@@ -65,14 +76,17 @@ final class Reports implements Agent {
             Stopwatch stopwatch,
             Probe probe,
             long catchUpBytes,
+            long tailNanos,
             FanOutClock crowdClock) {
         this.crowdClock = crowdClock;
-        interest = new SubscribedPartitions(backend);
+        tail = new Tail(shardCount + 1, catchUpBytes / TAIL_PART, tailNanos);
+        interest = new SubscribedPartitions(backend, tail::forgetAll);
         router = new EntryRouter(index, all, stopwatch);
         this.shardCount = shardCount;
         shards = new ShardFeeds[shardCount + 1];
         horizon = new CursorHorizon(place -> shards[place].liveStream(), probe.partitionToAsk);
         gaps = new Gaps(backend, (subscription, shard) -> shards[shard].add(subscription));
+        replays = new Replays(tail, shards, index);
         Arrays.setAll(
                 shards,
                 shard -> new ShardFeeds(
@@ -81,7 +95,9 @@ final class Reports implements Agent {
                         shard < shardCount ? router : new NoticeRouter(index, all),
                         all,
                         gaps,
-                        catchUpBytes / shards.length));
+                        tail,
+                        replays,
+                        (catchUpBytes - catchUpBytes / TAIL_PART) / shards.length));
         starts = new SubscriptionStarts(shards, probe, this::follow);
     }
 
@@ -158,7 +174,9 @@ final class Reports implements Agent {
         if (!router.crowded.isEmpty()) {
             router.crowded.removeIf(key -> !giveTurns(key, router.nowNanos));
         }
-        long due = stepShards(nowNanos);
+        tail.trim(nowNanos);
+        long due = stepResuming(nowNanos);
+        due = Math.min(due, stepShards(nowNanos));
         due = router.crowded.isEmpty() ? due : Math.min(due, nowNanos + TURN_NANOS);
         due = Math.min(due, starts.step(nowNanos));
         due = Math.min(due, gaps.step(nowNanos));
@@ -173,7 +191,31 @@ final class Reports implements Agent {
             index.removeClosed();
             Arrays.stream(shards).forEach(ShardFeeds::removeClosed);
         }
+        due = replays.isEmpty() ? due : nowNanos;
         return untidy ? Math.min(due, tidyNanos) : due;
+    }
+
+    /** All the work that resuming clients have caused, as bytes of entries. */
+    long resumingBytes() {
+        return resumingBytes;
+    }
+
+    private long stepResuming(long nowNanos) {
+        long allowance = RESUMING_BYTES;
+        for (ShardFeeds shard : shards) {
+            allowance += shard.liveBytes();
+        }
+        resumingBytes += replays.serve(allowance);
+        // Twice as much, since a feed must outrun the live one.
+        long endBytes = resumingBytes + 2 * allowance;
+        for (int left = shards.length; left > 0; left--) {
+            if (resumingBytes >= endBytes) {
+                return nowNanos;
+            }
+            resumingBytes += shards[nextCatchUp].stepCatchUps();
+            nextCatchUp = nextCatchUp + 1 == shards.length ? 0 : nextCatchUp + 1;
+        }
+        return IDLE;
     }
 
     /** Shards with a backlog take turns, and the others pass them. */

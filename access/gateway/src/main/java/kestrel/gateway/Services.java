@@ -34,7 +34,13 @@ final class Services implements Agent {
     private final Map<String, Key> keys = new HashMap<>();
     private Venue venue;
 
-    Services(Backend backend, Venue venue, Lease lease, MemoryBudget memory, DoubleSupplier starvedShare) {
+    Services(
+            Backend backend,
+            Venue venue,
+            Lease lease,
+            MemoryBudget memory,
+            Limits limits,
+            DoubleSupplier starvedShare) {
         this.backend = backend;
         this.lease = lease;
         this.venue = venue;
@@ -45,6 +51,7 @@ final class Services implements Agent {
                 stopwatch,
                 newProbe(() -> reachedPartition(0)),
                 memory.catchUpBytes(),
+                limits.tail().toNanos(),
                 new FanOutClock(starvedShare));
         freshness = new Freshness(backend, forwarder, () -> reachedPartition(1));
         reach = new LogReachability(backend, ledger() + 1, this::reachedLogs);

@@ -3,13 +3,18 @@ package kestrel.gateway;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
+import java.util.SequencedSet;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.client.ReportCursor;
 
-/** One shard's live feed, which waits for nobody, and the few feeds on which resuming subscriptions catch up with it. */
+/**
+ * One shard's live feed, which waits for nobody, and the few feeds on which subscriptions that have missed much catch up with it. Those
+ * read the {@link Tail} if it reaches back far enough, and otherwise the shard's log.
+ */
 final class ShardFeeds {
+    /** Of each kind. */
     static final int MAX_CATCH_UP_FEEDS = 4;
 
     /** The buffer of a stream whose window is full. */
@@ -29,28 +34,45 @@ final class ShardFeeds {
 
     /** Gathers a crowd that resumes together, so that it needs few feeds. */
     private static final long PLACING_NANOS = 2_000_000;
+    /** For each that found no feed, the wait until they are tried again. So trying takes a fixed share of the time. */
+    private static final long RETRY_NANOS_EACH = 40_000;
 
     private final int shard;
     private final int mostCatchUps;
     private final Backend backend;
     private final Router router;
-    private final Set<Subscription> all;
+    private final SequencedSet<Subscription> all;
     private final Gaps gaps;
+    private final Tail tail;
+    private final Replays replays;
     private final List<Feed> catchUps = new ArrayList<>();
+    private List<Subscription> arrived = new ArrayList<>();
     private List<Subscription> waiting = new ArrayList<>();
     private Feed live;
     private long liveBytes;
+    private boolean catchUpsHaveMore;
     private long placeNanos;
+    private long retryNanos;
     private long openedNanos;
 
-    ShardFeeds(int shard, Backend backend, Router router, Set<Subscription> all, Gaps gaps, long catchUpBytes) {
+    ShardFeeds(
+            int shard,
+            Backend backend,
+            Router router,
+            SequencedSet<Subscription> all,
+            Gaps gaps,
+            Tail tail,
+            Replays replays,
+            long catchUpBytes) {
+        this.tail = tail;
+        this.replays = replays;
         mostCatchUps = Math.clamp(catchUpBytes / FEED_BYTES, 1, MAX_CATCH_UP_FEEDS);
         this.shard = shard;
         this.backend = backend;
         this.router = router;
         this.all = all;
         this.gaps = gaps;
-        live = new Feed(shard, backend.openAtEnd(shard));
+        live = new Feed(shard, backend.openAtEnd(shard), tail);
     }
 
     Backend.ShardStream liveStream() {
@@ -71,41 +93,77 @@ final class ShardFeeds {
     }
 
     void add(Subscription subscription) {
-        if (!joinLive(subscription)) {
-            var _ = notePresent(subscription);
-            waiting.add(subscription);
+        if (joinLive(subscription)) {
+            return;
+        }
+        if (tail.mayHold(shard, subscription.cursor)) {
+            replays.add(subscription, shard);
+        } else {
+            catchUp(subscription);
         }
     }
 
+    void catchUp(Subscription subscription) {
+        var _ = notePresent(subscription);
+        arrived.add(subscription);
+    }
+
+    /** Gives a subscription the next entry of a feed that is at its place. Returns false if it was closed or set aside meanwhile. */
+    boolean replay(Feed feed, Subscription subscription, SubscriptionIndex ofItAlone) {
+        feed.join(subscription);
+        feed.useIndex(ofItAlone);
+        var _ = router.route(feed, Objects.requireNonNull(feed.next()));
+        boolean stayed = subscription.feeds[shard] == feed;
+        if (stayed) {
+            feed.leave(subscription);
+        }
+        return stayed;
+    }
+
     void removeClosed() {
+        arrived.removeIf(subscription -> subscription.closed);
         waiting.removeIf(subscription -> subscription.closed);
         live.removeClosed();
         catchUps.forEach(Feed::removeClosed);
     }
 
-    long step(long nowNanos) {
-        boolean more = false;
-        // These go first, so that one which has had the same entries as the live feed is seen to have caught up.
+    /** What the live feed took in its last step. */
+    long liveBytes() {
+        return liveBytes;
+    }
+
+    /** Returns the bytes read. Call it before {@link #step}, so that a feed which has had the same entries as the live one is seen to have caught up. */
+    long stepCatchUps() {
+        long bytes = 0;
         for (int i = catchUps.size() - 1; i >= 0; i--) {
             Feed feed = catchUps.get(i);
-            more |= pump(feed, CATCH_UP_BYTES_PER_STEP + 2 * liveBytes);
+            long before = feed.stream.position();
+            catchUpsHaveMore |= pump(feed, CATCH_UP_BYTES_PER_STEP + 2 * liveBytes);
+            bytes += feed.stream.position() - before;
             if (isFinished(feed)) {
                 catchUps.remove(i);
                 disband(feed);
             }
         }
+        return bytes;
+    }
+
+    long step(long nowNanos) {
         long livePosition = live.stream.position();
-        more |= pump(live, LIVE_BYTES_PER_STEP);
+        boolean more = pump(live, LIVE_BYTES_PER_STEP) || catchUpsHaveMore;
+        catchUpsHaveMore = false;
         liveBytes = Math.clamp(live.stream.position() - livePosition, 0, LIVE_BYTES_PER_STEP);
         if (live.stream.isExpired()) {
             Feed expired = live;
-            live = new Feed(shard, backend.openAtEnd(shard));
+            tail.forget(shard);
+            live = new Feed(shard, backend.openAtEnd(shard), tail);
             disband(expired);
         }
-        boolean placing = !waiting.isEmpty() && live.stream.isOpen();
+        boolean placing = !(arrived.isEmpty() && waiting.isEmpty()) && live.stream.isOpen();
         if (placing && nowNanos >= placeNanos) {
             placeNanos = nowNanos + PLACING_NANOS;
             placeWaiting(nowNanos);
+            more |= !catchUps.isEmpty();
         }
         return more ? nowNanos : placing || !catchUps.isEmpty() ? nowNanos + PLACING_NANOS : Agent.IDLE;
     }
@@ -152,8 +210,9 @@ final class ShardFeeds {
     }
 
     private boolean isFinished(Feed feed) {
-        boolean inTheWay = feed.blocker != null && !waiting.isEmpty() && catchUps.size() == mostCatchUps;
-        return feed.users() == 0 || feed.stream.isExpired() || hasCaughtUp(feed) || inTheWay;
+        boolean inTheWay = feed.blocker != null && !waiting.isEmpty() && running(feed.readsTail()) == mostCatchUps;
+        boolean outrun = feed.stream instanceof Tail.Reading reading && reading.isOutrun();
+        return feed.users() == 0 || outrun || feed.stream.isExpired() || hasCaughtUp(feed) || inTheWay;
     }
 
     private void disband(Feed feed) {
@@ -214,8 +273,13 @@ final class ShardFeeds {
     }
 
     private void placeWaiting(long nowNanos) {
-        List<Subscription> crowd = waiting;
-        waiting = new ArrayList<>();
+        List<Subscription> crowd = arrived;
+        arrived = new ArrayList<>();
+        if (nowNanos >= retryNanos) {
+            retryNanos = nowNanos + RETRY_NANOS_EACH * waiting.size();
+            crowd.addAll(waiting);
+            waiting = new ArrayList<>();
+        }
         crowd.sort(Comparator.comparingLong(this::position));
         for (Subscription subscription : crowd) {
             boolean unset = position(subscription) == ReportCursor.UNSET;
@@ -237,26 +301,35 @@ final class ShardFeeds {
     private boolean joinCatchUp(Subscription subscription, long nowNanos) {
         long position = position(subscription);
         int chain = subscription.cursor.chain(shard);
+        long kept = tail.entryAfter(shard, subscription.cursor);
+        boolean fromTail = kept != Tail.NONE;
         Feed nearest = null;
         for (Feed feed : catchUps) {
             // A feed that has read nothing yet may have been opened at a false cursor, and cannot vouch for this one.
             boolean usable = feed.stream.position() < position
                     || (feed.stream.position() == position && feed.stream.chain() == chain);
-            if (usable && (nearest == null || feed.stream.position() > nearest.stream.position())) {
+            if (usable
+                    && feed.readsTail() == fromTail
+                    && (nearest == null || feed.stream.position() > nearest.stream.position())) {
                 nearest = feed;
             }
         }
         if (nearest == null || position - nearest.stream.position() > SHARING_BYTES) {
-            int running = catchUps.size();
-            if (running == mostCatchUps || nowNanos - openedNanos < OPENING_GAP_NANOS * running * running) {
+            long running = running(fromTail);
+            if (running == mostCatchUps
+                    || (!fromTail && nowNanos - openedNanos < OPENING_GAP_NANOS * running * running)) {
                 return false;
             }
-            openedNanos = nowNanos;
-            nearest = new Feed(shard, backend.openAt(shard, position, chain));
+            openedNanos = fromTail ? openedNanos : nowNanos;
+            nearest = new Feed(shard, fromTail ? tail.readFrom(kept) : backend.openAt(shard, position, chain));
             catchUps.add(nearest);
         }
         nearest.join(subscription);
         return true;
+    }
+
+    private long running(boolean fromTail) {
+        return catchUps.stream().filter(feed -> feed.readsTail() == fromTail).count();
     }
 
     private long position(Subscription subscription) {

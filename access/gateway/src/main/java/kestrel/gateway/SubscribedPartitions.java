@@ -14,13 +14,16 @@ final class SubscribedPartitions {
     private static final long NARROWING_NANOS = 5_000_000_000L;
 
     private final Backend backend;
+    private final Runnable onWidened;
     private final Map<Accounts, Integer> subscribed = new HashMap<>();
     private Listing listing;
     private int[] subscribers;
     private long wanted;
     private long reviewNanos;
 
-    SubscribedPartitions(Backend backend) {
+    /** {@code onWidened} runs when the next entries may have events of a partition that earlier ones left out. */
+    SubscribedPartitions(Backend backend, Runnable onWidened) {
+        this.onWidened = onWidened;
         this.backend = backend;
         listing = Objects.requireNonNull(backend.venue()).listing();
         subscribers = new int[listing.partitions()];
@@ -83,6 +86,9 @@ final class SubscribedPartitions {
     }
 
     private void want(long partitions) {
+        if ((partitions & ~wanted) != 0) {
+            onWidened.run();
+        }
         if (partitions != wanted) {
             wanted = partitions;
             backend.wantPartitions(partitions);

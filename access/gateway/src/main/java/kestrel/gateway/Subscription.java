@@ -37,6 +37,8 @@ final class Subscription {
 
     /** The shards in which it waits for its turn, with no feed. See {@link FanOut}. */
     final BitSet setAsideIn = new BitSet(0);
+    /** Those in which it waits for {@link Replays}, with no feed. */
+    final BitSet awaitsReplayIn = new BitSet(0);
 
     long lastLookup;
 

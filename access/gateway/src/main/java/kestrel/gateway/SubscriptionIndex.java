@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.protocol.client.Accounts;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class SubscriptionIndex {
             .thenComparingInt(Accounts.Slice::residue)
             .thenComparingLong(Accounts.Slice::first);
 
-    private record Item(Accounts.Slice slice, Subscription subscription) {}
+    private record Item(long first, long last, Subscription subscription) {}
 
     private record Modulus(int value, Int2ObjectHashMap<Group> residues) {}
 
@@ -64,22 +65,26 @@ final class SubscriptionIndex {
         this.whole = whole;
     }
 
-    boolean isEmpty() {
-        return moduli.isEmpty();
+    /** For a feed whose only member this is. */
+    SubscriptionIndex of(Subscription member) {
+        SubscriptionIndex own = new SubscriptionIndex(this);
+        own.add(member);
+        return own;
     }
 
     void add(Subscription subscription) {
         for (Accounts.Slice slice : joined(subscription.accounts)) {
-            add(new Item(slice, subscription));
+            add(slice.modulus(), slice.residue(), new Item(slice.first(), slice.last(), subscription));
         }
         noteOnlyGroup();
     }
 
-    private void add(Item item) {
-        Modulus modulus = modulusFor(item.slice.modulus());
-        Group group = modulus.residues.computeIfAbsent(item.slice.residue(), _ -> new Group());
-        group.items.add(item);
-        group.built = false;
+    private void add(int modulus, int residue, Item item) {
+        modulusFor(modulus)
+                .residues
+                .computeIfAbsent(residue, _ -> new Group())
+                .added
+                .add(item);
         slices++;
     }
 
@@ -88,12 +93,8 @@ final class SubscriptionIndex {
         for (Modulus modulus : moduli) {
             for (Iterator<Group> groups = modulus.residues.values().iterator(); groups.hasNext(); ) {
                 Group group = groups.next();
-                int before = group.items.size();
-                if (group.items.removeIf(item -> item.subscription.closed)) {
-                    group.built = false;
-                    slices -= before - group.items.size();
-                }
-                if (group.items.isEmpty()) {
+                slices -= group.removeClosed();
+                if (group.count == 0) {
                     groups.remove();
                 }
             }
@@ -110,6 +111,7 @@ final class SubscriptionIndex {
         matches.count = 0;
         matches.considered = 0;
         lookups++;
+        feed.concerns(account);
         (feed.ownIndex == null ? this : feed.ownIndex).search(account, feed, matches);
         int passed = matches.considered - matches.count;
         if (passed > FEW_SLICES) {
@@ -123,11 +125,9 @@ final class SubscriptionIndex {
     private SubscriptionIndex ofMembers(Feed feed) {
         SubscriptionIndex own = new SubscriptionIndex(this);
         for (Modulus modulus : moduli) {
-            for (Group group : modulus.residues.values()) {
-                group.items.stream()
-                        .filter(item -> item.subscription.feeds[feed.shard] == feed)
-                        .forEach(own::add);
-            }
+            modulus.residues.forEach((residue, group) -> group.items()
+                    .filter(item -> item.subscription.feeds[feed.shard] == feed)
+                    .forEach(item -> own.add(modulus.value, residue, item)));
         }
         own.noteOnlyGroup();
         return own;
@@ -149,6 +149,9 @@ final class SubscriptionIndex {
 
     /** The same accounts, with no two slices of one group overlapping, so that a group finds a subscription once. */
     private static List<Accounts.Slice> joined(Accounts accounts) {
+        if (accounts.slices().size() == 1) {
+            return accounts.slices();
+        }
         List<Accounts.Slice> joined = new ArrayList<>();
         for (Accounts.Slice next :
                 accounts.slices().stream().sorted(BY_GROUP_THEN_FIRST).toList()) {
@@ -185,67 +188,107 @@ final class SubscriptionIndex {
     }
 
     private final class Group {
-        final List<Item> items = new ArrayList<>();
-        boolean built;
+        /** They are merged in at the next lookup. Sorting all the slices again would cost each turn of a crowd's arrival a millisecond. */
+        final List<Item> added = new ArrayList<>();
+
+        int count;
         private long[] firsts = {};
         private long[] lasts = {};
-
+        private Subscription[] owners = {};
         /** At the middle of each span that the search visits, the highest last account in that span. */
         private long[] highestLasts = {};
-
         /** Whether no two slices overlap, as with a crowd of clients that each have their own accounts. */
         private boolean apart;
 
-        private void build() {
-            items.sort(Comparator.comparingLong(item -> item.slice.first()));
-            firsts = items.stream().mapToLong(item -> item.slice.first()).toArray();
-            lasts = items.stream().mapToLong(item -> item.slice.last()).toArray();
-            highestLasts = new long[firsts.length];
-            summarize(0, firsts.length);
-            apart = IntStream.range(1, firsts.length).allMatch(i -> lasts[i - 1] < firsts[i]);
-            built = true;
+        Stream<Item> items() {
+            return Stream.concat(
+                    IntStream.range(0, count).mapToObj(i -> new Item(firsts[i], lasts[i], owners[i])), added.stream());
+        }
+
+        /** Returns how many slices went. */
+        int removeClosed() {
+            merge();
+            int before = count;
+            count = 0;
+            for (int i = 0; i < before; i++) {
+                if (!owners[i].closed) {
+                    put(count++, firsts[i], lasts[i], owners[i]);
+                }
+            }
+            Arrays.fill(owners, count, before, null);
+            summarize();
+            return before - count;
         }
 
         void find(long account, Feed feed, Matches matches) {
-            if (!built) {
-                build();
+            if (!added.isEmpty()) {
+                merge();
+                summarize();
             }
-            if (firsts.length > FEW_SLICES && apart) {
+            if (count > FEW_SLICES && apart) {
                 findOnlyOne(account, feed, matches);
                 return;
             }
-            if (firsts.length > FEW_SLICES) {
-                find(0, firsts.length, account, feed, matches);
+            if (count > FEW_SLICES) {
+                find(0, count, account, feed, matches);
                 return;
             }
             long within = 0;
-            for (int i = 0; i < firsts.length; i++) {
+            for (int i = 0; i < count; i++) {
                 within |= (~((account - firsts[i]) | (lasts[i] - account)) >>> (Long.SIZE - 1)) << i;
             }
             for (; within != 0; within &= within - 1) {
-                consider(items.get(Long.numberOfTrailingZeros(within)), account, feed, matches);
+                consider(Long.numberOfTrailingZeros(within), account, feed, matches);
             }
+        }
+
+        private void merge() {
+            int total = count + added.size();
+            if (total > firsts.length) {
+                firsts = Arrays.copyOf(firsts, total + total / 2);
+                lasts = Arrays.copyOf(lasts, firsts.length);
+                owners = Arrays.copyOf(owners, firsts.length);
+                highestLasts = new long[firsts.length];
+            }
+            added.sort(Comparator.comparingLong(Item::first));
+            int unmoved = count;
+            for (int i = added.size() - 1; i >= 0; i--) {
+                Item item = added.get(i);
+                int found = Arrays.binarySearch(firsts, 0, unmoved, item.first);
+                int at = found < 0 ? -found - 1 : found;
+                System.arraycopy(firsts, at, firsts, at + i + 1, unmoved - at);
+                System.arraycopy(lasts, at, lasts, at + i + 1, unmoved - at);
+                System.arraycopy(owners, at, owners, at + i + 1, unmoved - at);
+                put(at + i, item.first, item.last, item.subscription);
+                unmoved = at;
+            }
+            count = total;
+            added.clear();
+        }
+
+        private void put(int at, long first, long last, Subscription owner) {
+            firsts[at] = first;
+            lasts[at] = last;
+            owners[at] = owner;
         }
 
         /** A binary search without branches, since accounts come in no order that could be predicted. */
         private void findOnlyOne(long account, Feed feed, Matches matches) {
             int at = 0;
-            for (int span = firsts.length; span > 1; span -= span / 2) {
+            for (int span = count; span > 1; span -= span / 2) {
                 at += (span / 2) & (int) ~((account - firsts[at + span / 2]) >> (Long.SIZE - 1));
             }
-            if (account <= lasts[at]) {
-                consider(items.get(at), account, feed, matches);
-            }
+            consider(at, account, feed, matches);
         }
 
-        private void consider(Item item, long account, Feed feed, Matches matches) {
-            Subscription subscription = item.subscription;
+        private void consider(int at, long account, Feed feed, Matches matches) {
             matches.considered++;
-            if (item.slice.contains(account)
-                    && subscription.feeds[feed.shard] == feed
-                    && subscription.lastLookup != whole.lookups) {
-                subscription.lastLookup = whole.lookups;
-                matches.add(subscription);
+            if (account >= firsts[at] && account <= lasts[at]) {
+                Subscription subscription = owners[at];
+                if (subscription.feeds[feed.shard] == feed && subscription.lastLookup != whole.lookups) {
+                    subscription.lastLookup = whole.lookups;
+                    matches.add(subscription);
+                }
             }
         }
 
@@ -261,9 +304,20 @@ final class SubscriptionIndex {
                     to = middle;
                     continue;
                 }
-                consider(items.get(middle), account, feed, matches);
+                consider(middle, account, feed, matches);
                 find(from, middle, account, feed, matches);
                 from = middle + 1;
+            }
+        }
+
+        private void summarize() {
+            int at = 1;
+            while (at < count && lasts[at - 1] < firsts[at]) {
+                at++;
+            }
+            apart = at >= count;
+            if (!apart) {
+                summarize(0, count);
             }
         }
 
@@ -273,7 +327,7 @@ final class SubscriptionIndex {
             }
             int middle = (from + to) >>> 1;
             long below = Math.max(summarize(from, middle), summarize(middle + 1, to));
-            highestLasts[middle] = Math.max(items.get(middle).slice.last(), below);
+            highestLasts[middle] = Math.max(lasts[middle], below);
             return highestLasts[middle];
         }
     }

@@ -34,7 +34,8 @@ import org.junit.jupiter.api.Test;
 class ApiTest {
     private static final ClientMessage LOGON = new ClientMessage.Logon(Frames.VERSION, "trader", "secret", -1);
 
-    private final Rig rig = new Rig(1, new Limits(3, Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 20));
+    private final Rig rig =
+            new Rig(1, new Limits(3, Duration.ofSeconds(1), Duration.ofSeconds(5), 1 << 20, Duration.ofSeconds(15)));
 
     @Test
     void aWrongSecretAndAnUnknownKeyGetTheSameAnswer() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -14,8 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.client.Checkpoint;
-import kestrel.client.Client;
-import kestrel.client.ClientGroup;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Decoder;
@@ -131,41 +128,24 @@ class FailoverTest {
     }
 
     @Test
-    void aCrowdThatResumesSharesAFewStreams() {
-        int crowd = 1000;
-        List<Client> clients = new ArrayList<>();
-        List<Long> told = new ArrayList<>();
-        rig.newHost().start(platform -> {
-            ClientGroup group = new ClientGroup(platform);
-            for (int account = 1; account <= crowd; account++) {
-                clients.add(group.add(Rig.options().accounts(Accounts.range(account, account)), report -> {
-                    if (report.event == Event.RESTING) {
-                        told.add(report.account);
-                    }
-                }));
-            }
-            return group;
-        });
-        rig.run(100);
-        assertThat(clients).allMatch(Client::isReady);
-        for (int account = 1; account <= crowd; account++) {
-            rig.venue.match(buy(account, 1, 0));
-        }
+    void aCrowdThatResumesWithNoTailSharesAFewStreams() {
+        rig = new Rig(1, Limits.DEFAULT.withTailOfAtMost(0));
+        int size = 1000;
+        Crowd crowd = new Crowd(rig, size, _ -> Rig.options());
+        IntStream.rangeClosed(1, size).forEach(account -> rig.venue.match(buy(account, 1, 0)));
         rig.run(10);
         rig.gatewayHost(0).kill();
-        for (int account = 1; account <= crowd; account++) {
-            rig.venue.match(buy(account, 2, 0));
-        }
+        IntStream.rangeClosed(1, size).forEach(account -> rig.venue.match(buy(account, 2, 0)));
         rig.run(500);
 
-        assertThat(told).hasSize(2 * crowd);
-        assertThat(new HashSet<>(told.subList(crowd, 2 * crowd))).hasSize(crowd);
+        assertThat(crowd.rested).allMatch(List.of(1L, 2L)::equals);
         assertThat(rig.backends[1].catchUpStreams).isBetween(1, 20);
     }
 
     @Test
     void aSlowClientIsClosedAndResumesWhileOthersGoOn() {
-        rig = new Rig(1, new Limits(10, Duration.ofSeconds(5), Duration.ofSeconds(30), 400_000));
+        rig = new Rig(
+                1, new Limits(10, Duration.ofSeconds(5), Duration.ofSeconds(30), 400_000, Duration.ofSeconds(15)));
         rig.world.network().window(4096);
         Rig.User slow = rig.connect(Rig.optionsFor(0));
         Rig.User quick = rig.connect(Rig.optionsFor(0));

@@ -298,7 +298,10 @@ final class FakeVenue {
         if (request.account == POOR_ACCOUNT) {
             return Optional.of(Reason.INSUFFICIENT_FUNDS);
         }
-        match(new Request().copyFrom(request));
+        // A mass cancel reaches a shard only as the removals that funds makes of it.
+        if (request.action != Action.MASS_CANCEL) {
+            match(new Request().copyFrom(request));
+        }
         return Optional.empty();
     }
 

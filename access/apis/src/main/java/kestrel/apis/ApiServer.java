@@ -6,7 +6,7 @@ import io.netty.channel.Channel;
 @FunctionalInterface
 public interface ApiServer {
     /** Of those that have shown a key. An API bounds the others with {@link ApiServers#memory}. */
-    int MAX_CONNECTIONS = 10_000;
+    int MAX_CONNECTIONS = 50_000;
 
     /**
      * A user event, which each connection's pipeline gets once when the gateway drains. Its handler should take no more requests,

@@ -183,6 +183,7 @@ public final class ApiServers implements AutoCloseable {
     public ClientOptions clientOptions(Login login) {
         return site.clientOptions(login.key().id(), login.secret())
                 .refusesStuckReads()
+                .withoutStandby()
                 .copyCost(COPY_COST);
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
 import kestrel.platform.MemoryBudget;
+import kestrel.runtime.OpenFiles;
 import kestrel.runtime.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,10 @@ final class Port extends ChannelInboundHandlerAdapter {
             return;
         }
         SslContext tls = apis.tls();
+        if (!OpenFiles.tryAdmit(channel, Objects.requireNonNull(acceptor).platform()::note)) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
         if (next == loops.size()) {
             loops.add(apis.startThread(name + "-" + next).loop());
             watches.add(new HandshakeWatch(name, loops.getLast().platform()));

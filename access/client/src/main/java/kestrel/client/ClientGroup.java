@@ -9,15 +9,22 @@ import kestrel.platform.Platform;
 
 /** Drives many clients on one thread. A turn steps only those with something to do, so idle ones cost little. */
 public final class ClientGroup implements Agent {
-    private static final long MIN_SWEEP_NANOS = 5_000_000;
+    /** Clients' timers fire up to this late, so that those of a crowd share their turns. */
+    private static final long TIMER_SLACK_NANOS = 1_000_000;
+
+    private static final int UNTIMED = -1;
 
     private final class Member {
         final Client client;
         boolean awake;
         long dueNanos = IDLE;
+        /** Its key in {@link #timed}, which is never after {@link #dueNanos}. */
+        long timedNanos;
+
+        int place = UNTIMED;
 
         Member(ClientOptions options, ReportListener listener) {
-            client = new Client(platform, options, listener, this::wake);
+            client = new Client(platform, options, listener, listings, this::wake);
         }
 
         long step(long nowNanos) {
@@ -38,11 +45,13 @@ public final class ClientGroup implements Agent {
     }
 
     private final Platform platform;
-    private final List<Member> members = new ArrayList<>();
+    private final Listings listings = new Listings();
+    /** A binary heap. A deadline that moves later, as most do, is left where it is until it comes up. */
+    private final List<Member> timed = new ArrayList<>();
+
     private final ArrayDeque<Member> woken = new ArrayDeque<>();
     private final ArrayDeque<Member> gathering = new ArrayDeque<>();
-    private long earliestNanos = IDLE;
-    private long nextSweepNanos;
+    private long nextTimersNanos;
 
     public ClientGroup(Platform platform) {
         this.platform = platform;
@@ -51,7 +60,7 @@ public final class ClientGroup implements Agent {
     /** A new client, which the group steps until it stops. */
     public Client add(ClientOptions options, ReportListener listener) {
         Member member = new Member(options, listener);
-        members.add(member);
+
         member.wake();
         return member.client;
     }
@@ -65,8 +74,8 @@ public final class ClientGroup implements Agent {
 
     @Override
     public long step(long nowNanos) {
-        if (nowNanos >= Math.max(earliestNanos, nextSweepNanos)) {
-            sweep(nowNanos);
+        if (nowNanos >= timersDueNanos()) {
+            fireTimers(nowNanos);
         }
         while (!gathering.isEmpty()) {
             gathering.removeFirst().wake();
@@ -82,23 +91,71 @@ public final class ClientGroup implements Agent {
                 gathering.add(member);
                 gatheredNanos = Math.min(gatheredNanos, member.dueNanos);
             } else {
-                earliestNanos = Math.min(earliestNanos, member.dueNanos);
+                time(member);
             }
         }
-        return woken.isEmpty() ? Math.min(gatheredNanos, Math.max(earliestNanos, nextSweepNanos)) : nowNanos;
+        return woken.isEmpty() ? Math.min(gatheredNanos, timersDueNanos()) : nowNanos;
     }
 
-    private void sweep(long nowNanos) {
-        nextSweepNanos = nowNanos + MIN_SWEEP_NANOS;
-        earliestNanos = IDLE;
-        members.removeIf(member -> member.client.failure() != null);
-        for (int i = 0; i < members.size(); i++) {
-            Member member = members.get(i);
+    private long timersDueNanos() {
+        return timed.isEmpty() ? IDLE : Math.max(timed.getFirst().timedNanos, nextTimersNanos);
+    }
+
+    private void fireTimers(long nowNanos) {
+        nextTimersNanos = nowNanos + TIMER_SLACK_NANOS;
+        while (!timed.isEmpty() && timed.getFirst().timedNanos <= nowNanos) {
+            Member member = timed.getFirst();
+            untime(member);
             if (member.dueNanos <= nowNanos) {
                 member.wake();
             } else {
-                earliestNanos = Math.min(earliestNanos, member.dueNanos);
+                time(member);
             }
         }
+    }
+
+    private void time(Member member) {
+        if (member.dueNanos == IDLE) {
+            untime(member);
+        } else if (member.place == UNTIMED) {
+            member.timedNanos = member.dueNanos;
+            timed.add(member);
+            settle(member, timed.size() - 1);
+        } else if (member.dueNanos < member.timedNanos) {
+            member.timedNanos = member.dueNanos;
+            settle(member, member.place);
+        }
+    }
+
+    private void untime(Member member) {
+        if (member.place != UNTIMED) {
+            Member last = timed.removeLast();
+            if (last != member) {
+                settle(last, member.place);
+            }
+            member.place = UNTIMED;
+        }
+    }
+
+    /** Puts the member where it belongs in the heap, starting from a place that is free. */
+    private void settle(Member member, int free) {
+        int place = free;
+        while (place > 0 && timed.get((place - 1) / 2).timedNanos > member.timedNanos) {
+            put(timed.get((place - 1) / 2), place);
+            place = (place - 1) / 2;
+        }
+        for (int child; (child = 2 * place + 1) < timed.size(); place = child) {
+            child += child + 1 < timed.size() && timed.get(child + 1).timedNanos < timed.get(child).timedNanos ? 1 : 0;
+            if (timed.get(child).timedNanos >= member.timedNanos) {
+                break;
+            }
+            put(timed.get(child), place);
+        }
+        put(member, place);
+    }
+
+    private void put(Member member, int place) {
+        timed.set(place, member);
+        member.place = place;
     }
 }

@@ -4,6 +4,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import kestrel.platform.Address;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
@@ -20,6 +21,7 @@ public final class ClientOptions {
     public static final int MAX_WINDOW = RequestRun.WINDOW / 2;
 
     final List<Address> gateways;
+    List<Address> otherSite = List.of();
     final String keyId;
     final String secret;
     Accounts accounts = Accounts.all();
@@ -33,6 +35,7 @@ public final class ClientOptions {
     boolean refusesStuckReads;
     boolean refusesReadsBeyondRate;
     int copyCost = 1;
+    boolean keepsStandby = true;
     long silenceNanos = Duration.ofMillis(120).toNanos();
     long heartbeatNanos = Duration.ofMillis(500).toNanos();
     long callTimeoutNanos = Duration.ofSeconds(60).toNanos();
@@ -77,6 +80,21 @@ public final class ClientOptions {
      */
     public ClientOptions plaintext() {
         plaintext = true;
+        return this;
+    }
+
+    /** The gateways of a standby site. They are tried after this site's, and a crowd that loses a gateway does not spread over them. */
+    public ClientOptions otherSite(List<Address> addresses) {
+        otherSite = List.copyOf(addresses);
+        return this;
+    }
+
+    /**
+     * By default a busy client stays logged on to a second gateway, so that it can leave a silent one within tens of milliseconds. This
+     * saves that connection, and the client then waits for its {@link #silence}.
+     */
+    public ClientOptions withoutStandby() {
+        keepsStandby = false;
         return this;
     }
 
@@ -201,8 +219,14 @@ public final class ClientOptions {
         return this;
     }
 
+    List<Address> allGateways() {
+        return otherSite.isEmpty()
+                ? gateways
+                : Stream.concat(gateways.stream(), otherSite.stream()).toList();
+    }
+
     Network network(Platform platform) {
-        return isClear(gateways) ? platform.network() : platform.network().secured(new Tls(authority, null));
+        return isClear(allGateways()) ? platform.network() : platform.network().secured(new Tls(authority, null));
     }
 
     /** Whether these are reached without TLS. */

@@ -8,6 +8,7 @@ import kestrel.platform.Agent;
 import kestrel.platform.Connection;
 import kestrel.platform.Network;
 import kestrel.platform.Platform;
+import kestrel.platform.SilenceDetector;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Listing;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * on to others, and moves only to one that has answered and is better. It does not hang up on a gateway for being slow,
  * since a crowd that does so keeps that gateway busy with connections which are already dead. It returns to the first
  * gateway of its list once that is sound again, so that clients end up spread as they began.
+ *
+ * <p>A busy client also keeps a <em>standby</em>: a second logged-on connection, which carries nothing. Moving is then cheap, so
+ * it suspects its gateway as soon as that is silent for longer than it has lately been. See journal/crowds.md.
  */
 final class Dialer {
     interface Owner {
@@ -58,12 +62,23 @@ final class Dialer {
     private static final long HOPELESS_NANOS = 5000 * MILLI;
     private static final long STABLE_NANOS = 1000 * MILLI;
     private static final int HOME = 0;
+    /** A gateway with this pace holds a hundred connections. */
+    private static final long CROWD_PACE_NANOS = 25 * MILLI;
+    /** With a standby, the waits before a ping and after it are at least these parts of the usual ones. */
+    private static final int QUICKER = 8;
+    /** A crowd that finds no better gateway asks again after up to so many paces. */
+    private static final int PACES_BETWEEN_SEARCHES = 8;
+
     private static final long NEVER = Agent.IDLE;
 
     private final Platform platform;
     private final Network network;
     private final Owner owner;
     private final List<Address> gateways;
+    /** How many of them, from the first, are of this site. */
+    private final int nearGateways;
+
+    private final Listings listings;
     private final String keyId;
     private final String secret;
     private final long silenceNanos;
@@ -73,6 +88,14 @@ final class Dialer {
     private final FailbackTimer homing;
     private final List<Line> candidates = new ArrayList<>();
     private @Nullable Line current;
+    private final @Nullable StandbyNeed standbyNeed;
+    private final SilenceDetector detector;
+    private @Nullable Line standby;
+    private long standbyDialNanos;
+    private int standbyTries;
+    /** After a crowd has lost its gateway, those that wait for nothing let the others go first. */
+    private long yieldUntilNanos;
+
     private int lastDialled = -1;
     private int failures;
     private long dialNanos;
@@ -89,17 +112,21 @@ final class Dialer {
     private @Nullable String fullness;
     private boolean closed;
 
-    Dialer(Platform platform, ClientOptions options, Owner owner) {
+    Dialer(Platform platform, ClientOptions options, Listings listings, Owner owner) {
+        this.listings = listings;
         this.platform = platform;
         network = options.network(platform);
         this.owner = owner;
-        gateways = options.gateways;
+        gateways = options.allGateways();
+        nearGateways = options.gateways.size();
         keyId = options.keyId;
         secret = options.secret;
         silenceNanos = options.silenceNanos;
         heartbeatNanos = options.heartbeatNanos;
         patienceNanos = silenceNanos;
         homing = new FailbackTimer(platform.random());
+        standbyNeed = options.keepsStandby && nearGateways > 1 ? new StandbyNeed(platform.nanos()) : null;
+        detector = new SilenceDetector(silenceNanos / QUICKER, silenceNanos - silenceNanos / 4);
     }
 
     boolean isConnected() {
@@ -166,6 +193,9 @@ final class Dialer {
 
     void close() {
         closed = true;
+        if (standby != null) {
+            standby.hangUp();
+        }
         if (current != null) {
             current.hangUp();
         }
@@ -178,17 +208,61 @@ final class Dialer {
             candidates.getFirst().onClose("no answer");
         }
         if (current == null || current.trouble() > 0) {
-            if (nowNanos >= dialNanos) {
+            long notBeforeNanos = waiting ? 0 : yieldUntilNanos;
+            if (nowNanos >= Math.max(dialNanos, notBeforeNanos)) {
                 dialNext(nowNanos);
             }
-            due = Math.min(due, dialNanos);
+            due = Math.min(due, Math.max(dialNanos, notBeforeNanos));
         } else if (current.index != HOME && candidates.isEmpty()) {
             if (homing.tryNow(nowNanos)) {
-                candidates.add(new Line(HOME, nowNanos));
+                dial(HOME, nowNanos);
             }
             due = Math.min(due, homing.dueNanos());
         }
+        if (standbyNeed != null) {
+            due = Math.min(due, tendStandby(standbyNeed, nowNanos));
+        }
         return candidates.isEmpty() ? due : Math.min(due, candidates.getFirst().startNanos + hopelessNanos());
+    }
+
+    private long tendStandby(StandbyNeed need, long nowNanos) {
+        boolean isNeeded = current == null || need.isNeeded(nowNanos, current.paceNanos);
+        if (standby != null && !isNeeded) {
+            standby.hangUp();
+        } else if (standby == null
+                && isNeeded
+                && current != null
+                && current.trouble() == 0
+                && candidates.isEmpty()
+                && nowNanos >= standbyDialNanos) {
+            int index = current.index != HOME && standbyTries == 0
+                    ? HOME
+                    : (current.index + 1 + standbyTries % (nearGateways - 1)) % nearGateways;
+            Line line = new Line(index, nowNanos);
+            line.isForStandby = true;
+            candidates.add(line);
+        }
+        return standby == null ? NEVER : standby.keepAlive(nowNanos);
+    }
+
+    /** A standby is logged on already, so it is only asked how its gateway is. */
+    private void dial(int index, long nowNanos) {
+        if (standby != null && standby.index == index) {
+            standby.becomeCandidate(nowNanos);
+        } else {
+            candidates.add(new Line(index, nowNanos));
+        }
+    }
+
+    /** Chooses where the search for another gateway starts. A crowd spreads over all the others, or one neighbour would get it all. */
+    private void aimAwayFrom(Line left) {
+        if (standby != null) {
+            lastDialled = standby.index - 1;
+        } else if (left.paceNanos >= CROWD_PACE_NANOS && left.index < nearGateways && nearGateways > 1) {
+            lastDialled = (left.index + platform.random().nextInt(1, nearGateways)) % nearGateways - 1;
+        } else {
+            lastDialled = left.index;
+        }
     }
 
     private long hopelessNanos() {
@@ -203,7 +277,7 @@ final class Dialer {
             if ((current == null || current.index != index)
                     && candidates.stream().noneMatch(line -> line.index == index)) {
                 lastDialled = index;
-                candidates.add(new Line(index, nowNanos));
+                dial(index, nowNanos);
                 return;
             }
         }
@@ -213,17 +287,23 @@ final class Dialer {
     private void scheduleRetry() {
         boolean urgent = current == null && candidates.isEmpty();
         int rounds = ++failures - (urgent ? gateways.size() : 0);
-        long floor = urgent ? MIN_RETRY_NANOS : silenceNanos / 2;
-        long ceiling =
-                current == null || current.silent ? MAX_RETRY_NANOS : Math.max(MAX_RETRY_NANOS, current.paceNanos);
+        long paceNanos = current == null || current.silent ? 0 : current.paceNanos;
+        long floor = urgent ? MIN_RETRY_NANOS : Math.max(silenceNanos / 2, paceNanos);
+        long ceiling = Math.max(MAX_RETRY_NANOS, PACES_BETWEEN_SEARCHES * paceNanos);
         long pause = rounds <= 0 ? 0 : Math.min(ceiling, floor << Math.min(rounds - 1, 8));
         dialNanos = platform.nanos() + pause / 2 + platform.random().nextLong(pause / 2 + 1);
+    }
+
+    private static boolean isLeaving(int impairment) {
+        return impairment % GatewayMessage.Status.PARTITION_IMPAIRMENT >= GatewayMessage.Status.LEAVING_IMPAIRMENT;
     }
 
     private final class Line implements Connection.Listener {
         final int index;
         final Connection connection;
-        final long startNanos;
+        long startNanos;
+        /** As a candidate, it is not meant to take the session unless the gateway in use is in trouble. */
+        boolean isForStandby;
 
         int impairment;
         boolean silent;
@@ -235,6 +315,9 @@ final class Dialer {
         private long quietNanos = silenceNanos / 4;
 
         private long logonNanos;
+        private boolean isLoggedOn;
+        private long roundTripNanos = silenceNanos;
+        private long waitingSinceNanos = NEVER;
         private boolean heard;
         private boolean isMidFrame;
         private long heardNanos;
@@ -259,8 +342,14 @@ final class Dialer {
 
         /** Silence is timed from a ping, so that a pause of this process is not blamed on the gateway. */
         long watch(long nowNanos, boolean waiting) {
+            waitingSinceNanos = waiting ? Math.min(waitingSinceNanos, nowNanos) : NEVER;
+            boolean isQuick = waiting && standby != null;
             if (heard) {
                 heard = false;
+                detector.onHeard(nowNanos);
+                if (pingUnanswered) {
+                    roundTripNanos = Math.clamp(nowNanos - pingNanos, 1, 2 * roundTripNanos);
+                }
                 heardNanos = nowNanos;
                 pingUnanswered = false;
                 // A frame that is given up starts again, so the patience that it needs must last until it is whole.
@@ -272,13 +361,14 @@ final class Dialer {
             if (!pingUnanswered) {
                 long idleNanos = Math.max(heartbeatNanos, paceNanos);
                 // Without the pace, a crowd that waits on a busy gateway would keep it busy with pings.
-                long impatientDue = waiting ? Math.max(heardNanos + quietNanos, impatientNanos + paceNanos) : NEVER;
+                long impatientDue = isQuick
+                        ? quickPingNanos()
+                        : waiting ? Math.max(heardNanos + quietNanos, impatientNanos + paceNanos) : NEVER;
                 long due = Math.min(pingNanos + idleNanos, impatientDue);
                 if (nowNanos < due) {
                     return due;
                 }
-                send(new ClientMessage.Ping());
-                pingNanos = nowNanos;
+                ping(nowNanos);
                 pingUnanswered = true;
                 impatientNanos = nowNanos >= impatientDue ? nowNanos : impatientNanos;
                 quietNanos = waiting ? Math.min(idleNanos, quietNanos * 2) : silenceNanos / 4;
@@ -286,16 +376,61 @@ final class Dialer {
             if (!silent && nowNanos >= pingNanos + answerNanos()) {
                 // Each silence doubles the next wait, so that an overloaded venue is not also stormed with logons.
                 patienceNanos = Math.max(silenceNanos, Math.min(MAX_PATIENCE_NANOS, patienceNanos * 2));
-                silent = true;
-                silenceSeenNanos = nowNanos;
-                dialNanos = nowNanos;
+                suspect(nowNanos);
+            } else if (!silent && isQuick) {
+                detector.expect(nowNanos);
+                if (detector.isSuspect(nowNanos)) {
+                    suspect(nowNanos);
+                }
             }
             long deadline = pingNanos + (silent ? hopelessNanos() : answerNanos());
             if (nowNanos < deadline) {
-                return deadline;
+                return isQuick && !silent ? Math.min(deadline, detector.nextLookNanos()) : deadline;
             }
             onClose("no answer");
             return NEVER;
+        }
+
+        /** No answer can come within a round trip, so a distant client waits longer. */
+        private long quickPingNanos() {
+            return Math.max(heardNanos, waitingSinceNanos)
+                    + Math.clamp(2 * roundTripNanos, quietNanos / QUICKER, quietNanos);
+        }
+
+        private void suspect(long nowNanos) {
+            silent = true;
+            silenceSeenNanos = nowNanos;
+            dialNanos = nowNanos;
+            aimAwayFrom(this);
+        }
+
+        /** For a standby. One that misses a heartbeat is given up. */
+        long keepAlive(long nowNanos) {
+            long dueNanos = pingNanos + Math.max(heartbeatNanos, paceNanos);
+            if (nowNanos < dueNanos) {
+                return dueNanos;
+            }
+            if (heard) {
+                ping(nowNanos);
+            } else {
+                onClose("no answer");
+            }
+            return nowNanos;
+        }
+
+        void becomeCandidate(long nowNanos) {
+            standby = null;
+            isForStandby = false;
+            startNanos = nowNanos;
+            candidates.add(this);
+            ping(nowNanos);
+        }
+
+        private void ping(long nowNanos) {
+            heard = false;
+            pingNanos = nowNanos;
+            new ClientMessage.Ping().write(out.clear());
+            connection.send(out.array(), 0, out.size());
         }
 
         /** A crowd takes long to move and burdens the next gateway, so a crowded gateway is given longer. */
@@ -307,8 +442,10 @@ final class Dialer {
             connection.close();
             if (current == this) {
                 current = null;
+                detector.forget();
                 lostNanos = Math.min(lostNanos, platform.nanos());
             }
+            standby = standby == this ? null : standby;
             candidates.remove(this);
         }
 
@@ -321,10 +458,19 @@ final class Dialer {
 
         @Override
         public void onClose(String cause) {
+            if (standby == this || (isForStandby && current != null && current.trouble() == 0)) {
+                standbyTries++;
+                standbyDialNanos = platform.nanos() + STABLE_NANOS;
+                hangUp();
+                return;
+            }
             lastProblem = "gateway " + address() + ": " + cause;
             failed.set(index);
             if (current == this) {
-                lastDialled = index;
+                aimAwayFrom(this);
+                yieldUntilNanos = platform.nanos()
+                        + (paceNanos < CROWD_PACE_NANOS ? 0 : platform.random().nextLong(paceNanos / QUICKER));
+                candidates.stream().filter(line -> line.isForStandby).toList().forEach(Line::hangUp);
                 failures = platform.nanos() - startNanos > STABLE_NANOS ? 0 : failures;
             }
             hangUp();
@@ -350,14 +496,14 @@ final class Dialer {
             try {
                 int type = in.wrap(bytes, offset, length).u8();
                 if (type > Frames.REPORTS) {
-                    onMessage(GatewayMessage.read(type, in));
+                    onMessage(listings.read(type, in));
                 } else if (current != this) {
                     throw new MalformedException("a frame came before the welcome");
                 } else if (type == Frames.FUNDS) {
-                    quietNanos = silenceNanos / 4;
+                    onTraffic();
                     owner.onFunds(in.count(), in);
                 } else {
-                    quietNanos = silenceNanos / 4;
+                    onTraffic();
                     owner.onReports(in);
                 }
             } catch (MalformedException e) {
@@ -368,11 +514,18 @@ final class Dialer {
             }
         }
 
+        private void onTraffic() {
+            quietNanos = silenceNanos / 4;
+            if (standbyNeed != null) {
+                standbyNeed.onFrame();
+            }
+        }
+
         private void onMessage(@Nullable GatewayMessage message) {
             switch (message) {
                 case null -> {}
                 case GatewayMessage.Closing(Closure closure, String detail) -> {
-                    fullness = closure == Closure.TOO_MANY_CONNECTIONS ? detail : fullness;
+                    fullness = closure == Closure.TOO_MANY_CONNECTIONS && !isForStandby ? detail : fullness;
                     if (closure.retryable()) {
                         onClose(Words.of(closure) + ": " + detail);
                     } else {
@@ -390,8 +543,19 @@ final class Dialer {
                     fullness = null;
                     setImpairment(status.impairment());
                     paceNanos = status.paceMillis() * MILLI;
+                    if (index == HOME) {
+                        homing.onHomesPace(paceNanos);
+                    }
                     owner.onMessage(status);
                 }
+                case GatewayMessage.Status status
+                when standby == this -> {
+                    paceNanos = status.paceMillis() * MILLI;
+                    if (isLeaving(status.impairment())) {
+                        onClose("it is stopping");
+                    }
+                }
+                case GatewayMessage.Status status when isLoggedOn -> consider(status.impairment());
                 default -> {
                     if (current == this) {
                         owner.onMessage(message);
@@ -401,11 +565,6 @@ final class Dialer {
         }
 
         private void onWelcome(GatewayMessage.Welcome welcome) {
-            logonNanos = current == this ? logonNanos : platform.nanos() - startNanos;
-            if (current != this && current != null && !isBetterThan(current, welcome.impairment())) {
-                onClose("no better than the one in use");
-                return;
-            }
             if (welcome.listing() != null && welcome.venueVersion() > venueVersion) {
                 if (!owner.onListing(welcome.listing())) {
                     onClose("it has not heard of a funds partition that the session uses");
@@ -413,32 +572,70 @@ final class Dialer {
                 }
                 venueVersion = welcome.venueVersion();
             }
-            if (closed || current == this) {
+            if (closed || isLoggedOn) {
                 return;
             }
             if (venueVersion < 0) {
                 throw new MalformedException("the first welcome has no listing");
             }
+            isLoggedOn = true;
+            logonNanos = platform.nanos() - startNanos;
+            consider(welcome.impairment());
+        }
+
+        /** For a candidate that has answered. */
+        private void consider(int level) {
+            if (current == null || isBetterThan(current, level)) {
+                takeOver(level);
+            } else if (standby == null
+                    && standbyNeed != null
+                    && index < nearGateways
+                    && !isLeaving(level)
+                    && standbyNeed.isNeeded(platform.nanos(), current.paceNanos)) {
+                candidates.remove(this);
+                standby = this;
+                isForStandby = true;
+                standbyTries = 0;
+                if (current.trouble() > 0) {
+                    scheduleRetry();
+                }
+            } else {
+                onClose("no better than the one in use");
+            }
+        }
+
+        private void takeOver(int level) {
             if (current != null) {
+                if (current.silent) {
+                    // How long that silence lasts will not be heard, and it may be this host's own noise.
+                    detector.allowForNoise(platform.nanos());
+                }
                 current.hangUp();
             }
             current = this;
+            isForStandby = false;
             candidates.remove(this);
             List.copyOf(candidates).forEach(Line::hangUp);
             connections++;
             homing.onConnected(index == HOME, platform.nanos());
-            setImpairment(welcome.impairment());
+            setImpairment(level);
             owner.onConnected();
         }
 
         private boolean isBetterThan(Line other, int level) {
             return level < other.trouble()
-                    || (index == HOME && level == 0 && FailbackTimer.isAsNear(logonNanos, other.logonNanos));
+                    || (index == HOME
+                            && !isForStandby
+                            && level == 0
+                            && FailbackTimer.isAsNear(logonNanos, other.logonNanos));
         }
 
         /** An election impairs every gateway for a moment, so the search for a better one starts a little later. A crowd
          * that left at once would impair the next gateway, and be driven back, so its members wait for different times. */
         private void setImpairment(int level) {
+            if (impairment == 0 && level > 0) {
+                aimAwayFrom(this);
+            }
             if (level > impairment) {
                 dialNanos = platform.nanos()
                         + silenceNanos / 4

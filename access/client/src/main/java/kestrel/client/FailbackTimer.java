@@ -9,12 +9,16 @@ final class FailbackTimer {
     /** A logon takes up to four round trips, and the first to a new process runs cold code. */
     private static final long LOGON_MARGIN_NANOS = 50_000_000;
 
+    /** A crowd of any size then returns at about 1,000 a second. */
+    private static final int PACES_TO_RETURN = 4;
+
     private final RandomGenerator random;
     private long waitNanos = FIRST_WAIT_NANOS;
     private long dueNanos;
     private boolean atHome;
     private boolean hasLeft;
     private long homeSinceNanos;
+    private long paceNanos;
 
     FailbackTimer(RandomGenerator random) {
         this.random = random;
@@ -40,6 +44,11 @@ final class FailbackTimer {
         atHome = home;
     }
 
+    /** The more connections a gateway has, the longer is its pace, and the longer they take to come back. */
+    void onHomesPace(long nanos) {
+        paceNanos = nanos;
+    }
+
     /** Whether a try is due. If so, the next is planned. */
     boolean tryNow(long nowNanos) {
         boolean due = nowNanos >= dueNanos;
@@ -55,6 +64,6 @@ final class FailbackTimer {
 
     /** The jitter brings a crowd back a few at a time. */
     private void schedule(long nowNanos) {
-        dueNanos = nowNanos + waitNanos + random.nextLong(waitNanos);
+        dueNanos = nowNanos + waitNanos + random.nextLong(waitNanos + PACES_TO_RETURN * paceNanos);
     }
 }

@@ -20,7 +20,6 @@ import kestrel.protocol.client.GatewayMessage;
 import kestrel.protocol.client.MissedFill;
 import kestrel.protocol.client.ReportCursor;
 import kestrel.protocol.client.ReportWriter;
-import kestrel.protocol.operate.ListingRules;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection in the binary protocol. Whatever goes wrong with it closes it, and nothing else. */
@@ -31,6 +30,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     /** With its place in the index. */
     private static final int SLICE_BYTES = 256;
 
+    private static final int UNTOLD = -1;
     private static final ReportCursor NO_CURSOR = new ReportCursor(0);
 
     private record LoggedOn(Services services, Key key, Forwarder.Route route) {}
@@ -55,6 +55,9 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     private int copyCost = 1;
     private int toldImpairment;
+    /** The listing has changed. It goes ahead of the next frame, or in a later turn. */
+    private boolean owesListing;
+
     private long heardSweep;
     private Accounts followed = Accounts.none();
 
@@ -72,7 +75,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         } else if (api.shares.isFull()) {
             close(Closure.TOO_MANY_CONNECTIONS, "the gateway holds " + api.limits.connections() + " connections");
         } else {
-            api.connections.add(this);
+            api.add(this);
             holder = api.memory.open(() -> api.evicted.add(this));
             meter = holder.newMeter();
             opened.meterFrames(holder.newMeter());
@@ -145,6 +148,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     @Override
     public void holdEntry() {
+        sendOwedListing();
         requireListed(reports.highestPair());
         byte[] bytes = Objects.requireNonNull(frame).toArray();
         dropEntry();
@@ -265,11 +269,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
 
     void sendStatus() {
         if (loggedOn != null) {
-            toldImpairment = api.impairment;
+            toldImpairment = api.impairmentFor(this);
             ReportCursor cursor = subscription == null || subscription.inDoubt || subscription.isStarting
                     ? NO_CURSOR
                     : notices.told(subscription.reached());
-            send(new GatewayMessage.Status(api.impairment, api.paceMillis(), cursor));
+            send(new GatewayMessage.Status(toldImpairment, api.paceMillis(), cursor));
         }
     }
 
@@ -281,7 +285,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         if (!loggedOn.services.isCurrent(loggedOn.key)) {
             close(Closure.KEY_CHANGED, "the key was changed or revoked");
         } else if (listingChanged) {
-            welcome(loggedOn.services.venue(), -1);
+            owesListing = true;
         }
     }
 
@@ -299,19 +303,38 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
         }
     }
 
-    void sweep() {
+    /** Returns whether it is still open. */
+    boolean sweep() {
+        if (connection == null) {
+            return false;
+        }
         count(unsentBytes());
         if (loggedOn == null && api.hasPassed(api.limits.logonTimeout(), heardSweep)) {
             close(Closure.TIMED_OUT, "no logon came");
         } else if (api.hasPassed(api.limits.idleTimeout(), heardSweep) && !api.paused.contains(this)) {
             close(Closure.TIMED_OUT, "no ping came");
         }
+        return connection != null;
     }
 
     /** A client that hears nothing else will ping. Telling thousands at once would stall the gateway. */
     void sendNews() {
-        if (toldImpairment != api.impairment) {
-            sendStatus();
+        if (loggedOn != null && connection != null) {
+            sendOwedListing();
+            if (toldImpairment != api.impairmentFor(this)) {
+                sendStatus();
+            }
+        }
+    }
+
+    void oweStatus() {
+        toldImpairment = UNTOLD;
+    }
+
+    private void sendOwedListing() {
+        if (owesListing) {
+            owesListing = false;
+            send(api.fullWelcome());
         }
     }
 
@@ -383,8 +406,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void welcome(Venue venue, long knownVersion) {
-        Listing listing = knownVersion >= venue.version() ? null : ListingRules.asTraded(venue.listing());
-        send(new GatewayMessage.Welcome(api.impairment, venue.version(), listing));
+        if (knownVersion >= venue.version()) {
+            send(new GatewayMessage.Welcome(api.impairment, venue.version(), null));
+        } else {
+            send(api.fullWelcome());
+        }
     }
 
     private void onMessage(LoggedOn user, ClientMessage message) {
@@ -425,6 +451,7 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
     }
 
     private void send(Encoder bytes) {
+        sendOwedListing();
         if (admit(bytes.size())) {
             sendHeld();
             Objects.requireNonNull(connection).send(bytes.array(), 0, bytes.size());
@@ -471,12 +498,11 @@ final class BinaryConnection implements Connection.Listener, Caller, ReportSink 
             }
         }
         connection = null;
-        api.holding.remove(this);
+        api.remove(this);
         if (holder != null) {
             holder.close();
         }
-        api.connections.remove(this);
-        api.paused.remove(this);
+
         if (loggedOn != null) {
             loggedOn.route.close();
             if (subscription != null) {

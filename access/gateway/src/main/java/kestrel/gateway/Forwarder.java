@@ -1,8 +1,11 @@
 package kestrel.gateway;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -27,6 +30,9 @@ import org.agrona.collections.LongHashSet;
 final class Forwarder implements Backend.Listener {
     static final long PAUSE_BYTES = 4 << 20;
     static final long LIMIT_BYTES = 64 << 20;
+
+    /** A hold pauses so many of a key's connections at once. Of a larger crowd it pauses only those that send meanwhile. */
+    static final int FEW_ROUTES = 64;
 
     /** One caller's way to funds. */
     final class Route {
@@ -113,6 +119,7 @@ final class Forwarder implements Backend.Listener {
             }
             if (isHeld != held) {
                 isHeld = held;
+                var _ = held ? heldRoutes.add(this) : heldRoutes.remove(this);
                 applyPressure();
             }
         }
@@ -140,6 +147,9 @@ final class Forwarder implements Backend.Listener {
 
         void close() {
             routes.remove(id);
+            heldRoutes.remove(this);
+            routesByKey.computeIfPresent(
+                    keyTag, (_, others) -> others.remove(this) && others.isEmpty() ? null : others);
             tellCalled(new Call.Hangup());
             called.clear();
             paused.remove(this);
@@ -158,6 +168,8 @@ final class Forwarder implements Backend.Listener {
 
     private final Stopwatch stopwatch;
     private final Long2ObjectHashMap<Route> routes = new Long2ObjectHashMap<>();
+    private final Map<Long, Set<Route>> routesByKey = new HashMap<>();
+    private final Set<Route> heldRoutes = new LinkedHashSet<>();
     private final Set<Route> paused = new LinkedHashSet<>();
     /** The partitions that any of those may wait for. */
     private final BitSet full = new BitSet();
@@ -184,6 +196,7 @@ final class Forwarder implements Backend.Listener {
     Route open(Key key, Caller caller) {
         Route route = new Route(key, caller);
         routes.put(route.id, route);
+        routesByKey.computeIfAbsent(route.keyTag, _ -> new LinkedHashSet<>()).add(route);
         return route;
     }
 
@@ -214,18 +227,35 @@ final class Forwarder implements Backend.Listener {
     }
 
     private void tendHolds(long nowNanos) {
-        int before = holds.size();
-        newHolds.forEachLong(keyTag -> holds.put(keyTag, nowNanos + KeyHold.LASTS_NANOS));
+        List<Route> affected = new ArrayList<>();
+        newHolds.forEachLong(hold -> {
+            if (holds.put(hold, nowNanos + KeyHold.LASTS_NANOS) == holds.missingValue()) {
+                addRoutesOf(hold, affected);
+            }
+        });
         newHolds.clear();
-        boolean changed = holds.size() > before;
+        int before = holds.size();
         for (var each = holds.entrySet().iterator(); each.hasNext(); ) {
             if (each.next().getValue() <= nowNanos) {
                 each.remove();
-                changed = true;
             }
         }
-        if (changed) {
-            List.copyOf(routes.values()).forEach(Route::onHoldsChanged);
+        if (holds.size() < before) {
+            affected.addAll(heldRoutes);
+        }
+        affected.forEach(Route::onHoldsChanged);
+    }
+
+    private void addRoutesOf(long hold, List<Route> affected) {
+        for (int partition = 0; partition < partitions; partition++) {
+            long named = holdOf(hold, partition);
+            Set<Route> ofKey = routesByKey.getOrDefault(named, Set.of());
+            if (ofKey.size() <= FEW_ROUTES) {
+                affected.addAll(ofKey);
+            }
+            if (routes.containsKey(named)) {
+                affected.add(routes.get(named));
+            }
         }
     }
 

@@ -10,7 +10,7 @@ import java.time.Duration;
  */
 record Limits(int connections, Duration logonTimeout, Duration idleTimeout, long backlogBytes, Duration tail) {
     static final Limits DEFAULT =
-            new Limits(20_000, Duration.ofSeconds(5), Duration.ofSeconds(30), 32 << 20, Duration.ofSeconds(15));
+            new Limits(100_000, Duration.ofSeconds(5), Duration.ofSeconds(30), 32 << 20, Duration.ofSeconds(15));
 
     /** A gateway remembers no longer than the shards are told to, so that where a gap begins does not depend on the gateway. */
     Limits withTailOfAtMost(long nanos) {

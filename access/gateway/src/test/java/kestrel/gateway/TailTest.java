@@ -110,7 +110,7 @@ class TailTest {
     @Test
     void entriesThatWereReadWithoutAPartitionDoNotServeItsAccounts() {
         resident.host.kill();
-rig.connect(Rig.optionsFor(1).accounts(Accounts.range(2, 2)));
+        rig.connect(Rig.optionsFor(1).accounts(Accounts.range(2, 2)));
         rig.run(6000);
         Checkpoint saved = leave(Accounts.range(1, 1));
         rig.venue.match(buy(1, 1, 0));
@@ -126,7 +126,7 @@ rig.connect(Rig.optionsFor(1).accounts(Accounts.range(2, 2)));
     void aResumedClientGetsWhatOneThatStayedGot(long heapBytes) {
         Rig small = new Rig(heapBytes, Limits.DEFAULT, heapBytes);
         Random random = new Random(heapBytes);
-small.connect(Rig.optionsFor(1).accounts(Accounts.range(1, 2)));
+        small.connect(Rig.optionsFor(1).accounts(Accounts.range(1, 2)));
         for (int round = 0, id = 0; round < 30; round++) {
             Accounts accounts = Accounts.modulo(1 + random.nextInt(3), 0)
                     .within(100, 102 + random.nextInt(1 << random.nextInt(10)));

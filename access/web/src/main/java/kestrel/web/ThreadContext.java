@@ -31,7 +31,7 @@ import kestrel.protocol.payout.PayoutWitness;
 final class ThreadContext {
     private static final long CHECK_MILLIS = 200;
     private static final int CLIENT_BYTES = 12 << 10;
-    private static final int LISTED_BYTES = 192;
+    private static final int SHARD_BYTES = 192;
 
     /** Has deadlines, which are looked at a few times a second. */
     interface Watched {
@@ -110,12 +110,10 @@ final class ThreadContext {
         return json.clear();
     }
 
-    /** What a client of the binary protocol costs however quiet it is. Each has its own listing, and a cursor. */
+    /** What a client of the binary protocol costs however quiet it is. Each has a few cursors. */
     long clientBytes() {
         Listing listing = markets().listing();
-        return CLIENT_BYTES
-                + (long) LISTED_BYTES
-                        * (listing.pairs().size() + listing.assets().size() + listing.shards());
+        return CLIENT_BYTES + (long) SHARD_BYTES * listing.shards();
     }
 
     /** Until the channel closes. */

@@ -127,6 +127,14 @@ public final class EventLoop implements Platform, AutoCloseable {
         return netty;
     }
 
+    /**
+     * From now on, this loop reaches the ports at which another loop of the process {@link Network#listenToCrowd listens to a crowd}
+     * through memory. Call it on this loop's thread.
+     */
+    public void linkTo(EventLoop other) {
+        network.use(new LoopLink(this, other));
+    }
+
     /** Makes {@link #run} return after the current turn. Safe from any thread. */
     public void stop() {
         stopping = true;

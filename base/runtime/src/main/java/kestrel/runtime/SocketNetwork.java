@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import kestrel.platform.Address;
@@ -45,7 +46,9 @@ final class SocketNetwork implements Network {
     static final int FEW_SOCKETS = 96;
 
     private static final int SOCKET_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 4);
-    private static final int ACCEPTS_PER_TURN = 256;
+    /** Each arrival soon costs the loop some 100 µs more, so this bounds its turns while a crowd comes. */
+    private static final int ACCEPTS_PER_TURN = 24;
+
     private static final int ACCEPT_BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
     private static final long ACCEPT_RETRY_MILLIS = 250;
@@ -82,6 +85,11 @@ final class SocketNetwork implements Network {
     private final Pacer pacer =
             new Pacer(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     private final Resolver resolver;
+    /** Other loops read it. */
+    private final Map<Address, Supplier<Connection.Listener>> crowdListeners = new ConcurrentHashMap<>();
+
+    private final List<LoopChannel> linkChannels = new ArrayList<>();
+    private @Nullable LoopLink link;
     private long noteAtNanos;
 
     SocketNetwork(EventLoop loop, EventLoopGroup netty, EventLoop.Options options) {
@@ -102,6 +110,7 @@ final class SocketNetwork implements Network {
     @Override
     public void listenToCrowd(Address address, Supplier<Connection.Listener> listeners) {
         listen(address, new Acceptor(listeners, null, true));
+        crowdListeners.put(address, listeners);
     }
 
     @Override
@@ -117,6 +126,23 @@ final class SocketNetwork implements Network {
     @Override
     public void paceFor(int partitions) {
         pacer.paceFor(partitions);
+    }
+
+    void use(LoopLink toOtherLoop) {
+        link = toOtherLoop;
+    }
+
+    @Nullable
+    Supplier<Connection.Listener> crowdListenersAt(Address address) {
+        return crowdListeners.get(address);
+    }
+
+    void flushEachTurn(LoopChannel channel) {
+        linkChannels.add(channel);
+    }
+
+    void stopFlushing(LoopChannel channel) {
+        linkChannels.remove(channel);
     }
 
     /** Peers that cannot agree try again many times a second, so few of the failures are noted. */
@@ -181,6 +207,10 @@ final class SocketNetwork implements Network {
 
     private Connection connect(Address address, Connection.Listener listener, @Nullable TlsContext tls) {
         loop.requireOwnThread();
+        Connection direct = link == null ? null : link.connect(address, listener);
+        if (direct != null) {
+            return direct;
+        }
         SocketConnection connection = new SocketConnection(
                 loop, this, listener, new FrameReader(space), tls == null ? null : () -> tls.dial(buffers, address));
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
@@ -207,6 +237,9 @@ final class SocketNetwork implements Network {
         for (int i = 0; i < socketThreads.size(); i++) {
             socketThreads.get(i).flush();
         }
+        for (int i = 0; i < linkChannels.size(); i++) {
+            linkChannels.get(i).dispatch();
+        }
         long dueNanos = Agent.IDLE;
         int kept = 0;
         for (int i = 0; i < unflushed.size(); i++) {
@@ -225,6 +258,9 @@ final class SocketNetwork implements Network {
     }
 
     void close() {
+        if (link != null) {
+            link.close();
+        }
         List.copyOf(channels).forEach(SocketNetwork::shut);
         socketThreads.forEach(SocketThread::close);
         reads.release();
@@ -314,6 +350,7 @@ final class SocketNetwork implements Network {
         @Override
         public void listenToCrowd(Address address, Supplier<Connection.Listener> listeners) {
             SocketNetwork.this.listen(address, new Acceptor(listeners, context, true));
+            crowdListeners.put(address, listeners);
         }
 
         @Override
@@ -341,7 +378,7 @@ final class SocketNetwork implements Network {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             Channel channel = (Channel) accepted;
-            if (!loop.isDelivering()) {
+            if (!loop.isDelivering() || (crowd && !OpenFiles.tryAdmit(channel, loop::note))) {
                 channel.unsafe().closeForcibly();
                 return;
             }

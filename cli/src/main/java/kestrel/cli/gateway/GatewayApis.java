@@ -32,7 +32,10 @@ public final class GatewayApis {
                 failure -> gateway.post(() -> {
                     throw new IllegalStateException("a door has failed: " + failure, failure);
                 }),
-                onThread);
+                loop -> {
+                    loop.linkTo(gateway);
+                    onThread.accept(loop);
+                });
         Endpoints endpoints = folder.member(name).endpoints();
         apis.listen(
                 "http",

@@ -317,8 +317,8 @@ public final class ClusterFolder {
     public ClientOptions clientOptions(Credential key, int index, List<Address> otherSite) {
         List<Address> gateways = new ArrayList<>(gateways());
         Collections.rotate(gateways, -index);
-        gateways.addAll(otherSite);
-        ClientOptions options = new ClientOptions(gateways, key.id(), key.secret());
+
+        ClientOptions options = new ClientOptions(gateways, key.id(), key.secret()).otherSite(otherSite);
         options = file.tls() ? options.trust(Objects.requireNonNull(tls(null).authority())) : options.plaintext();
         int crowding = ThisMachine.crowding(file);
         return crowding == 1 ? options : options.silence(SILENCE_PER_CROWDING.multipliedBy(crowding));

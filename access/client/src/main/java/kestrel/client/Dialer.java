@@ -62,6 +62,7 @@ final class Dialer {
     private static final long HOPELESS_NANOS = 5000 * MILLI;
     private static final long STABLE_NANOS = 1000 * MILLI;
     private static final int HOME = 0;
+    private static final int ROUND_TRIPS_PER_LOGON = 2;
     /** A gateway with this pace holds a hundred connections. */
     private static final long CROWD_PACE_NANOS = 25 * MILLI;
     /** With a standby, the waits before a ping and after it are at least these parts of the usual ones. */
@@ -555,7 +556,12 @@ final class Dialer {
                         onClose("it is stopping");
                     }
                 }
-                case GatewayMessage.Status status when isLoggedOn -> consider(status.impairment());
+                case GatewayMessage.Status status
+                when isLoggedOn -> {
+                    // Its own logon may have waited for a gateway that was paused.
+                    logonNanos = ROUND_TRIPS_PER_LOGON * (platform.nanos() - startNanos);
+                    consider(status.impairment());
+                }
                 default -> {
                     if (current == this) {
                         owner.onMessage(message);

@@ -144,6 +144,10 @@ public final class Gateway implements Agent {
         return drain == null || drain.isOver();
     }
 
+    int pausedConnections() {
+        return api.paused.size();
+    }
+
     long resumingBytes() {
         return services == null ? 0 : services.reports.resumingBytes();
     }

@@ -22,6 +22,11 @@ final class Crowd {
 
     /** Returns once all are ready. */
     Crowd(Rig rig, int size, IntFunction<ClientOptions> options) {
+        this(rig, size, options, () -> {});
+    }
+
+    /** {@code watch} runs after each of the world's events until then. */
+    Crowd(Rig rig, int size, IntFunction<ClientOptions> options, Runnable watch) {
         host = rig.newHost();
         host.start(platform -> {
             ClientGroup group = new ClientGroup(platform);
@@ -36,7 +41,10 @@ final class Crowd {
             }
             return group;
         });
-        rig.await(() -> clients.stream().allMatch(Client::isReady));
+        rig.await(() -> {
+            watch.run();
+            return clients.stream().allMatch(Client::isReady);
+        });
     }
 
     void buy(int account, long id) {

@@ -93,6 +93,18 @@ final class Rig {
                         new MemoryBudget(heapBytes, false)));
     }
 
+    /** One more, which knows nothing of the first two. */
+    Gateway startGateway(Address address) {
+        return world.host(address.host())
+                .start(platform -> new Gateway(
+                        platform,
+                        platform.network(),
+                        new FakeBackend(venue),
+                        address,
+                        limits,
+                        new MemoryBudget(heapBytes, false)));
+    }
+
     Host newHost() {
         return world.host("client-" + hosts++);
     }

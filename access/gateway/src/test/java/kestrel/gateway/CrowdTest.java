@@ -1,0 +1,140 @@
+package kestrel.gateway;
+
+import static kestrel.gateway.Rig.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.client.Client;
+import kestrel.client.ClientOptions;
+import kestrel.platform.Address;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.client.ReportCursor;
+import org.junit.jupiter.api.Test;
+
+/** No load may feed itself: what a crowd does about a fault must not give it a reason to do more. */
+class CrowdTest {
+    private static final int SIZE = 1000;
+
+    private final Rig rig = new Rig();
+
+    private Crowd onFirstGateway() {
+        Crowd crowd = new Crowd(rig, SIZE, _ -> Rig.options());
+        // Each has then heard the pace of the whole crowd.
+        rig.run(1000);
+        return crowd;
+    }
+
+    @Test
+    void aLossMovesEachClientOnceAndSpreadsThemOverAllTheOtherGateways() {
+        Address third = new Address("gateway-2", 1);
+        Address far = new Address("far", 1);
+        List<Gateway> others = List.of(rig.gateways[1], rig.startGateway(third));
+        Gateway ofOtherSite = rig.startGateway(far);
+        List<Address> near =
+                Stream.concat(Rig.ADDRESSES.stream(), Stream.of(third)).toList();
+        rig.run(50);
+        Crowd crowd = new Crowd(rig, SIZE, _ -> new ClientOptions(near, "trader", "secret").otherSite(List.of(far)));
+        rig.run(1000);
+
+        IntStream.rangeClosed(1, SIZE).forEach(account -> crowd.buy(account, 1));
+        rig.gatewayHost(0).kill();
+        rig.run(3000);
+
+        assertThat(crowd.moves()).isEqualTo(SIZE);
+        assertThat(crowd.rested)
+                .filteredOn(List.of(1L)::equals)
+                .as("all but the poor account")
+                .hasSize(SIZE - 1);
+        assertThat(others).allMatch(other -> other.connections() > SIZE / 3);
+        assertThat(ofOtherSite.connections()).isZero();
+    }
+
+    @Test
+    void afterALossThoseThatWaitForAnAnswerGoFirst() {
+        Crowd crowd = onFirstGateway();
+        crowd.buy(SIZE, 1);
+        rig.gatewayHost(0).kill();
+        rig.await(() -> !crowd.rested.getLast().isEmpty());
+
+        assertThat(crowd.moves()).isLessThan(SIZE / 3);
+    }
+
+    @Test
+    void whatEveryGatewayLacksIsToldToAFewClientsAtATimeAndMovesNobody() {
+        Crowd crowd = onFirstGateway();
+        Stream.of(rig.backends).forEach(backend -> backend.lostShards.add(2));
+        rig.run(1000);
+
+        assertThat(crowd.clients)
+                .filteredOn(client -> client.describe().contains("lacks"))
+                .hasSizeBetween(1, 3 * 128);
+        assertThat(crowd.moves()).isZero();
+    }
+
+    @Test
+    void aGatewayThatAloneIsCutFromAShardSendsAllItsClientsAway() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].lostShards.add(2);
+        rig.run(2000);
+
+        assertThat(crowd.moves()).isEqualTo(SIZE);
+        assertThat(rig.gateways[0].connections()).isZero();
+    }
+
+    @Test
+    void aHoldOfACrowdsKeyPausesOnlyThoseThatSend() {
+        Crowd crowd = onFirstGateway();
+        rig.backends[0].heldKey = FakeVenue.TRADER;
+        rig.run(10);
+        crowd.buy(1, 1);
+        rig.run(10);
+        crowd.buy(1, 2);
+        rig.run(2000);
+        assertThat(rig.gateways[0].pausedConnections()).isOne();
+        assertThat(crowd.rested.getFirst()).containsExactly(1L);
+
+        rig.backends[0].heldKey = null;
+        rig.run(100);
+        assertThat(crowd.rested.getFirst()).containsExactly(1L, 2L);
+        assertThat(crowd.moves()).isZero();
+    }
+
+    @Test
+    void howeverManyResumeATurnSpendsABoundedShareOnThem() {
+        rig.connect(Rig.optionsFor(1).accounts(Accounts.range(900, 901)));
+        ReportCursor before = rig.connect(Rig.optionsFor(0).accounts(Accounts.range(1, 2)))
+                .client
+                .cursor();
+        for (int id = 1; id <= 50; id++) {
+            for (int account = 1; account <= SIZE; account++) {
+                rig.venue.match(buy(account, id, account % FakeVenue.SHARDS));
+            }
+        }
+        rig.run(100);
+        long[] spent = {0, 0};
+        Runnable watch = () -> {
+            spent[1] = Math.max(spent[1], rig.gateways[1].resumingBytes() - spent[0]);
+            spent[0] = rig.gateways[1].resumingBytes();
+        };
+        Crowd crowd = new Crowd(rig, SIZE, _ -> Rig.optionsFor(1).from(before), watch);
+        rig.await(() -> {
+            watch.run();
+            return crowd.rested.stream().allMatch(ids -> ids.size() == 50);
+        });
+
+        assertThat(spent[0]).isGreaterThan(1 << 20);
+        assertThat(spent[1]).isLessThan(80 << 10);
+    }
+
+    @Test
+    void aNewListingReachesEveryClientAndIsHeldOnce() {
+        Crowd crowd = onFirstGateway();
+        rig.venue.split();
+        rig.run(100);
+
+        assertThat(crowd.clients.getFirst().markets().listing().partitions()).isEqualTo(FakeVenue.PARTITIONS + 1);
+        assertThat(crowd.clients.stream().map(Client::markets).distinct()).hasSize(1);
+    }
+}

@@ -2,9 +2,7 @@ package kestrel.client;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,7 +16,6 @@ import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.History;
 import kestrel.protocol.Listing;
-import kestrel.protocol.MalformedException;
 import kestrel.protocol.Pair;
 import kestrel.protocol.PairState;
 import kestrel.protocol.Reason;
@@ -52,7 +49,7 @@ public final class Client extends ClientCalls implements Agent {
     private final ReportListener listener;
     private final Accounts accounts;
     private final int window;
-    private final boolean inOrder;
+
     private final int copyCost;
     private final boolean shared;
     private final Runnable wake;
@@ -66,17 +63,14 @@ public final class Client extends ClientCalls implements Agent {
     private final Timers timers;
     private final Supplier<Checkpoint> checkpoints = this::checkpoint;
     private final long session;
-    private final OptionalLong rank;
-    private final @Nullable Accounts needed;
-    /** With no earlier run whose requests must be answered first, it need not wait for a partition that is away. */
-    private final boolean isNewSession;
 
     /** Until then, a gateway that lacks a partition of the checkpoint's may only have yet to hear of it. */
     private final long lagEndsNanos;
 
-    private final List<Attachment> attachments = new ArrayList<>();
+    private final Attachments partitions;
+    private final List<Attachment> attachments;
     private final ArrayDeque<Unsent> unsent = new ArrayDeque<>(1);
-    private final PartitionOutages outages = new PartitionOutages(attachments);
+    private final PartitionOutages outages;
     private final RequestBatcher gathering = new RequestBatcher();
     private final Encoder out = new Encoder();
     private final CompletableFuture<Markets> whenReady = new CompletableFuture<>();
@@ -103,24 +97,25 @@ public final class Client extends ClientCalls implements Agent {
         lagEndsNanos = platform.nanos() + options.callTimeoutNanos;
         accounts = options.accounts;
         window = options.window;
-        inOrder = options.inOrder;
+
         copyCost = options.copyCost;
         shared = options.shared;
-        rank = options.rank;
-        needed = options.needed;
+        partitions = new Attachments(platform, options);
+        attachments = partitions.all;
+        outages = new PartitionOutages(attachments);
         gateway = new Dialer(platform, options, listings, new Inbox());
-        calls = new Calls(platform, gateway, options, this::mayCall, this::wake);
+        calls = new Calls(platform, gateway, options, partition -> !ready || partitions.mayCall(partition), this::wake);
         syncs = new Syncs(gateway);
         valve = new ReportValve(gateway);
         reporter = new Reporter(
                 listener, accounts, options.promptAnswers, this::fateOfFirst, this::whileMidFrame, this::onPhase);
         sweep = new GapSweep(attachments, this::sync, this::whileMidFrame, reporter);
-        isNewSession = options.checkpoint == null && options.session.isEmpty();
+
         if (options.checkpoint == null) {
             session = options.session.orElseGet(platform.random()::nextLong);
             cursor = options.from == null ? cursor : options.from.copy();
         } else {
-            Checkpoint.Contents saved = options.checkpoint.open(this::newAttachment);
+            Checkpoint.Contents saved = options.checkpoint.open(partitions::newAttachment);
             session = saved.session();
             cursor = saved.cursor();
             attachments.addAll(saved.attachments());
@@ -217,11 +212,7 @@ public final class Client extends ClientCalls implements Agent {
 
     /** Requests that wait for an answer or, if the client gets their account's reports, for a first matching event. */
     public int outstanding() {
-        int count = unsent.size();
-        for (int i = 0; i < attachments.size(); i++) {
-            count += attachments.get(i).window.open();
-        }
-        return count;
+        return unsent.size() + partitions.openRequests();
     }
 
     /** Visits the requests that {@link #outstanding} counts, other than those that the client is about to refuse. */
@@ -395,18 +386,17 @@ public final class Client extends ClientCalls implements Agent {
     @Override
     public long step(long nowNanos) {
         long outageDue = outages.step(nowNanos, gateway.isImpaired());
-        if (failure == null && !ready && isStarted()) {
+        if (failure == null
+                && !ready
+                && subscribed
+                && partitions.areStarted(outages, markets().listing())) {
             ready = true;
-            if (!isNewSession) {
-                attachments.forEach(Attachment::onReady);
-            }
+            partitions.onReady();
             whenReady.complete(markets());
         }
         if (ready) {
             refuseUnsent();
-            if (needed != null) {
-                Attachment.vouchForLate(attachments);
-            }
+            partitions.vouchForLate();
             if (pauseWatch != null && pauseWatch.step(nowNanos)) {
                 valve.fetchSkipped();
             }
@@ -489,52 +479,11 @@ public final class Client extends ClientCalls implements Agent {
         }
     }
 
-    private boolean isStarted() {
-        return subscribed
-                && attachments.stream()
-                        .allMatch(attachment ->
-                                attachment.isStarted() || (outages.isAway(attachment) && canDoWithout(attachment)));
-    }
-
-    private boolean canDoWithout(Attachment absent) {
-        return isNewSession
-                || (needed != null
-                        && !needed.mayBeIn(
-                                attachments.indexOf(absent), markets().listing()));
-    }
-
-    /** Where the session may still be an earlier client's, what is read could be outdated by that one's requests. */
-    private boolean mayCall(int partition) {
-        return needed == null
-                || !ready
-                || partition >= attachments.size()
-                || attachments.get(partition).isStarted();
-    }
-
     private void refuseUnsent() {
         for (int left = unsent.size(); left > 0 && !unsent.isEmpty(); left--) {
             Unsent refused = unsent.removeFirst();
             reporter.deny(refused.request(), refused.tag(), refused.reason());
         }
-    }
-
-    private void addAttachments(Listing listing) {
-        while (attachments.size() < listing.partitions()) {
-            Attachment added = newAttachment(attachments.size(), session);
-            if (attachments.size() >= listing.firstPartitions()) {
-                added.descendFrom(
-                        attachments.get(listing.splits().get(attachments.size() - listing.firstPartitions())));
-            }
-            attachments.add(added);
-        }
-    }
-
-    private Attachment newAttachment(int partition, long ofSession) {
-        Attachment made = new Attachment(partition, ofSession, window, inOrder, rank.orElseGet(platform::wallMicros));
-        if (rank.isPresent()) {
-            made.neverTakeOver();
-        }
-        return made;
     }
 
     private boolean stop(ClientException cause) {
@@ -552,11 +501,7 @@ public final class Client extends ClientCalls implements Agent {
 
     /** For the venue's own APIs: about how much memory the session's requests take. */
     public long heldBytes() {
-        long bytes = 0;
-        for (int i = 0; i < attachments.size(); i++) {
-            bytes += attachments.get(i).window.heldBytes();
-        }
-        return bytes;
+        return partitions.heldBytes();
     }
 
     /** From now on, what it or its listener throws stops this client, and not its thread. */
@@ -612,7 +557,7 @@ public final class Client extends ClientCalls implements Agent {
                 onFailure(
                         new ClientException(Words.of(Closure.HISTORY_ENDED), History.ended(cursor.history(), listing)));
             }
-            addAttachments(listing);
+            partitions.addFor(listing, session);
             if (cursor.shards() != listing.shards() || attachments.size() != listing.partitions()) {
                 onFailure(new ClientException("session_expired", "the session belongs to another venue"));
             }
@@ -630,7 +575,7 @@ public final class Client extends ClientCalls implements Agent {
 
         @Override
         public void onFunds(int partition, Decoder message) {
-            Attachment attachment = attachment(partition);
+            Attachment attachment = partitions.named(partition);
             outages.onHeard(partition);
             if (AnswerRun.isNext(message)) {
                 attachment.onAnswers();
@@ -682,7 +627,8 @@ public final class Client extends ClientCalls implements Agent {
                 }
                 // The listing with a new partition may come just after news of its leader.
                 case GatewayMessage.Reattach(int partition)
-                when partition < attachments.size() -> attachment(partition).attachAgain();
+                when partition < attachments.size() ->
+                    attachments.get(partition).attachAgain();
                 case GatewayMessage.Synced(long id) when valve.isWhole() -> syncs.onSynced(id);
                 case GatewayMessage.Gap(int shard, long afterStamp, long toStamp)
                 when valve.admits() -> onGap(new Gap(shard, Stamp.micros(afterStamp), Stamp.micros(toStamp)));
@@ -741,13 +687,6 @@ public final class Client extends ClientCalls implements Agent {
             } catch (ClientException e) {
                 onFailure(e);
             }
-        }
-
-        private Attachment attachment(int partition) {
-            if (partition >= attachments.size()) {
-                throw new MalformedException("unknown partition " + partition);
-            }
-            return attachments.get(partition);
         }
     }
 }

@@ -35,7 +35,7 @@ public record Limits(
         int waitingRequests,
         long waitNanos) {
     public static final Limits DEFAULT = new Limits(
-            32_000_000, 21_000_000, 105_000_000, 1 << 16, 1L << 24, 1 << 22, 1 << 20, 1 << 19, 2_000_000_000L);
+            32_000_000, 21_000_000, 105_000_000, 131_000, 1L << 24, 1 << 22, 1 << 20, 1 << 19, 2_000_000_000L);
 
     /** The tables leave one part in this many of the heap to waiting requests, buffers and the rest of the process. */
     private static final int SPARE_PART = 8;
@@ -58,6 +58,11 @@ public record Limits(
 
     /** With less, a shard that keeps up would be refused. */
     private static final int LEAST_BACKLOG = 1 << 16;
+
+    /** A session takes under 1 KiB, which comes out of the heap's spare part. */
+    private static final int HEAP_PER_SESSION = 16 << 10;
+
+    private static final int LEAST_SESSIONS = 1 << 16;
 
     private static final int SETTLED_BALANCE_BYTES = 56;
 
@@ -86,8 +91,7 @@ public record Limits(
         return new Limits(
                 (int) (openOrders * scale),
                 (int) (accounts * scale),
-                (int) (balances * scale),
-                sessions,
+                (int) (balances * scale), (int) Math.min(sessions, Math.max(LEAST_SESSIONS, heapBytes / HEAP_PER_SESSION)),
                 (long) (rememberedAnswers * scale),
                 (int) (transferRecords * scale),
                 shardBacklog,
@@ -106,8 +110,7 @@ public record Limits(
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,
-                (int) (own.balances * scale),
-                sessions,
+                (int) (own.balances * scale), own.sessions,
                 own.rememberedAnswers,
                 own.transferRecords,
                 (int) Math.min(shardBacklog, Math.max(LEAST_BACKLOG, waiting)),

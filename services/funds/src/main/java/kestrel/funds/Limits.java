@@ -91,7 +91,8 @@ public record Limits(
         return new Limits(
                 (int) (openOrders * scale),
                 (int) (accounts * scale),
-                (int) (balances * scale), (int) Math.min(sessions, Math.max(LEAST_SESSIONS, heapBytes / HEAP_PER_SESSION)),
+                (int) (balances * scale),
+                (int) Math.min(sessions, Math.max(LEAST_SESSIONS, heapBytes / HEAP_PER_SESSION)),
                 (long) (rememberedAnswers * scale),
                 (int) (transferRecords * scale),
                 shardBacklog,
@@ -110,7 +111,8 @@ public record Limits(
         return new Limits(
                 (int) Math.min(own.openOrders * scale, (double) resting),
                 own.accounts,
-                (int) (own.balances * scale), own.sessions,
+                (int) (own.balances * scale),
+                own.sessions,
                 own.rememberedAnswers,
                 own.transferRecords,
                 (int) Math.min(shardBacklog, Math.max(LEAST_BACKLOG, waiting)),

@@ -31,7 +31,7 @@ class ArchiveReaderTest {
     @Test
     void nothingIsAGapUntilAFullListingLacksIt() {
         SimDisk disk = new SimDisk(new SplittableRandom(1));
-        Log.create(new Folder(disk, SessionStore.FUNDS, 1), 1, new Encoder().u8(1));
+        Log.create(new Folder(disk, StampLog.FUNDS, 1), 1, new Encoder().u8(1));
         AtomicBoolean isStale = new AtomicBoolean(true);
         Disk bucket = (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
@@ -40,7 +40,7 @@ class ArchiveReaderTest {
                             ? List.of()
                             : method.invoke(disk, arguments);
                 });
-        ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, SessionStore.FUNDS, 1), "a"));
+        ArchiveReader reader = new ArchiveReader(Archive.ofTail(new Folder(bucket, StampLog.FUNDS, 1), "a"));
         ArchivePolicy policy = new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0);
 
         assertThat(reader.check(policy, Cursor.START, Long.MAX_VALUE).first().position())
@@ -65,19 +65,18 @@ class ArchiveReaderTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4, 6, 7})
     void aBucketMissesItsFirstObjectsFromTheOldestThatHasNotExpired(int firstDayKept) {
-        Folder objects = new Folder(emptyBucket(), SessionStore.FUNDS, 1);
+        Folder objects = new Folder(emptyBucket(), StampLog.FUNDS, 1);
         Archive archive = Archive.ofTail(objects, "a");
         Rig rig = new Rig(1);
-        SessionStore sessionStore = rig.sessionStore("a", SessionStore.FUNDS);
+        StampLog stampLog = rig.stampLog("a", StampLog.FUNDS);
         List<Cursor> days = new ArrayList<>(List.of(Cursor.START));
         for (int day = 1; day <= 9; day++) {
-            sessionStore.record(LongStream.of(Stamp.at(TimeUnit.DAYS.toMicros(day))));
+            stampLog.record(LongStream.of(Stamp.at(TimeUnit.DAYS.toMicros(day))));
             rig.runMillis(1000);
-            Segments log = Objects.requireNonNull(sessionStore.store().log()).segments();
-            days.add(Objects.requireNonNull(
-                    archive.extend(log, days.getLast(), sessionStore.visible(), new Block(512))));
+            Segments log = Objects.requireNonNull(stampLog.store().log()).segments();
+            days.add(Objects.requireNonNull(archive.extend(log, days.getLast(), stampLog.visible(), new Block(512))));
         }
-        ArchiveLandmarks landmarks = new ArchiveLandmarks(archive, sessionStore.host.folder("marks"), 0);
+        ArchiveLandmarks landmarks = new ArchiveLandmarks(archive, stampLog.host.folder("marks"), 0);
         landmarks.survey(new ArchivePolicy(false, Tuning.DEFAULT, ArchiveScope.ALL, 0, 0));
 
         ArchivePolicy later =

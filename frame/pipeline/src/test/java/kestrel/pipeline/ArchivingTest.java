@@ -43,7 +43,7 @@ class ArchivingTest {
     private SimDisk ofB = rig.world.host("b").disk("archive");
     private final Upstream stream =
             rig.tool(() -> {}).open(StreamSpec.prompt(ServiceNames.SETTLEMENT), NAMES, Cursor.START);
-    private List<SessionStore> twins = List.of();
+    private List<StampLog> twins = List.of();
     private long lastStamp;
 
     @Test
@@ -107,14 +107,14 @@ class ArchivingTest {
         rig.tune(Rig.TINY.with(Setting.SCRUB_INTERVAL_MS, 600_000));
         ReplicaIntegrity wanted = damaged ? ReplicaIntegrity.ARCHIVE_HOLE : ReplicaIntegrity.WHOLE;
 
-        SessionStore first = rig.twin("a", ofA);
+        StampLog first = rig.twin("a", ofA);
         rig.world.host("a").post(() -> first.store().suspectDamage(old + 200));
         rig.await(() -> first.status().whole() || first.status().wholeness().isHole());
         assertThat(first.status().wholeness()).isEqualTo(wanted);
         rig.runMillis(1000);
         stop();
 
-        SessionStore second = rig.twin("a", ofA);
+        StampLog second = rig.twin("a", ofA);
         rig.runMillis(5000);
         assertThat(second.status().wholeness()).isEqualTo(wanted);
         twins = List.of(second, rig.twin("b", ofB));
@@ -280,7 +280,7 @@ class ArchivingTest {
     void aTwinThatFirstStartedOnTheMountPointTakesTheStorageThatHasTheLedger() {
         start(false);
         stop();
-        SessionStore b = rig.twin("b", ofB);
+        StampLog b = rig.twin("b", ofB);
         b.record(rangeClosed(1, 200));
         rig.await(() -> ofB.files("ledger").size() > 2);
         stop();
@@ -392,7 +392,7 @@ class ArchivingTest {
         twins.forEach(twin -> twin.record(rangeClosed(lastStamp + 1, lastStamp + 200)));
         lastStamp += 200;
         rig.runMillis(500);
-        stream.pin(SessionStore.CONSUMER, twins.getFirst().visible());
+        stream.pin(StampLog.CONSUMER, twins.getFirst().visible());
         rig.runMillis(5000);
     }
 

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Voter {@code a} takes the snapshot of voter {@code b}, and has a longer log. */
 class FetchedSnapshotTest {
     private final Rig rig = new Rig(1);
-    private final SessionStore a = rig.sessionStore("a", SessionStore.VOTER);
-    private final SessionStore b = rig.sessionStore("b", SessionStore.VOTER);
+    private final StampLog a = rig.stampLog("a", StampLog.VOTER);
+    private final StampLog b = rig.stampLog("b", StampLog.VOTER);
 
     @BeforeEach
     void recordBeyondTheSnapshot() {
@@ -59,9 +59,9 @@ class FetchedSnapshotTest {
         }
         rig.world.host("a").kill();
         SimDisk disk = rig.world.host("a").disk();
-        disk.delete(disk.files(Store.logPath(SessionStore.VOTER)).getFirst());
+        disk.delete(disk.files(Store.logPath(StampLog.VOTER)).getFirst());
 
-        SessionStore restarted = rig.sessionStore("a", SessionStore.VOTER);
+        StampLog restarted = rig.stampLog("a", StampLog.VOTER);
         rig.await(() -> restarted.store().log() != null);
 
         assertThat(restarted.lostLog).isEqualTo(parted);
@@ -82,12 +82,12 @@ class FetchedSnapshotTest {
                 .size();
         rig.world.host("a").kill();
         SimDisk disk = rig.world.host("a").disk();
-        disk.files(Store.logPath(SessionStore.VOTER)).stream()
+        disk.files(Store.logPath(StampLog.VOTER)).stream()
                 .limit(earlier)
                 .toList()
                 .forEach(disk::delete);
 
-        SessionStore restarted = rig.sessionStore("a", SessionStore.VOTER);
+        StampLog restarted = rig.stampLog("a", StampLog.VOTER);
         rig.runMillis(1000);
         if (otherLags) {
             catchUp(end);

@@ -40,7 +40,7 @@ class FundsArchivingTest {
     private final Rig rig = new Rig(1);
     private final SimDisk ofA = rig.world.host("a").disk("archive");
     private SimDisk ofB = rig.world.host("b").disk("archive");
-    private List<SessionStore> members = List.of();
+    private List<StampLog> members = List.of();
     private List<Long> backups = List.of();
     private long lastStamp;
     private int today;
@@ -150,9 +150,7 @@ class FundsArchivingTest {
 
     @Test
     void anUpgradedVenueBeginsItsRecordWithWhatItsLogsStillHave() {
-        members = NAMES.stream()
-                .map(name -> rig.sessionStore(name, SessionStore.FUNDS))
-                .toList();
+        members = NAMES.stream().map(name -> rig.stampLog(name, StampLog.FUNDS)).toList();
         record(200);
         trim();
         long start = a().status().start();
@@ -191,7 +189,7 @@ class FundsArchivingTest {
         rig.world.host("a").kill();
         rig.tune(Rig.TINY.with(Setting.ARCHIVE_FUNDS_LOG, 1));
 
-        SessionStore archiving = rig.member("a", ofA);
+        StampLog archiving = rig.member("a", ofA);
 
         rig.await(() -> archiving.status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
     }
@@ -220,7 +218,7 @@ class FundsArchivingTest {
         start(false);
         record(200);
         trim();
-        Encoder question = new Encoder().text(SessionStore.FUNDS).varint(Long.MAX_VALUE);
+        Encoder question = new Encoder().text(StampLog.FUNDS).varint(Long.MAX_VALUE);
         Cursor.START.write(question);
         Block given = new Block(0);
         rig.world
@@ -239,12 +237,12 @@ class FundsArchivingTest {
         start(false);
         record(200);
         trim();
-        ofA.flipBit(ofA.files(SessionStore.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
-        ofA.delete(ofA.files(SessionStore.FUNDS).get(3));
+        ofA.flipBit(ofA.files(StampLog.FUNDS).get(1), Segments.HEADER_BYTES + 100, 0);
+        ofA.delete(ofA.files(StampLog.FUNDS).get(3));
 
         assertThat(verify()).contains("cannot be read");
         rig.await(() -> readable(ofA, Cursor.START) == a().visible());
-        assertThat(ofA.files(SessionStore.FUNDS)).isEqualTo(ofB.files(SessionStore.FUNDS));
+        assertThat(ofA.files(StampLog.FUNDS)).isEqualTo(ofB.files(StampLog.FUNDS));
     }
 
     @ParameterizedTest
@@ -279,7 +277,7 @@ class FundsArchivingTest {
             NAMES.forEach(any -> rig.world.host(any).kill());
             SimDisk data = rig.world.host(name).disk();
             data.files("marks/archive").forEach(data::delete);
-            data.files(Store.marksPath(SessionStore.FUNDS)).stream()
+            data.files(Store.marksPath(StampLog.FUNDS)).stream()
                     .filter(mark -> !mark.endsWith(".start"))
                     .forEach(data::delete);
             if (!shared) {
@@ -305,7 +303,7 @@ class FundsArchivingTest {
         for (String name : NAMES) {
             rig.world.host(name).kill();
             SimDisk data = rig.world.host(name).disk();
-            data.files(Store.marksPath(SessionStore.FUNDS)).stream()
+            data.files(Store.marksPath(StampLog.FUNDS)).stream()
                     .filter(file -> file.endsWith(ArchiveVisits.MARK) || file.endsWith(".recording"))
                     .forEach(data::delete);
         }
@@ -317,10 +315,10 @@ class FundsArchivingTest {
         assertThat(verify()).isEmpty();
 
         long first = first(ofA);
-        ofA.rename(files(ofA).path(first), SessionStore.FUNDS + "/elsewhere");
+        ofA.rename(files(ofA).path(first), StampLog.FUNDS + "/elsewhere");
         assertThat(verify()).isEqualTo(Damage.gapAt(first));
         rig.await(() -> a().status().wholeness() == ReplicaIntegrity.ARCHIVE_LOSS);
-        ofA.rename(SessionStore.FUNDS + "/elsewhere", files(ofA).path(first));
+        ofA.rename(StampLog.FUNDS + "/elsewhere", files(ofA).path(first));
         awaitAll(ReplicaIntegrity.WHOLE);
     }
 
@@ -344,7 +342,7 @@ class FundsArchivingTest {
         record(200);
         trim();
         assertThat(a().status().start()).isPositive();
-        assertThat(ofA.files(SessionStore.FUNDS)).isEmpty();
+        assertThat(ofA.files(StampLog.FUNDS)).isEmpty();
 
         for (int round = 0; round < 3; round++) {
             backUp();
@@ -392,13 +390,10 @@ class FundsArchivingTest {
     /** As on a new disk, whose log has a hole before its snapshot. */
     @Test
     void aLogThatCannotBeReadIsNoFailureOfTheArchiveWhileItIsBeingFilledIn() {
-        members = List.of(rig.sessionStore("a", SessionStore.FUNDS));
+        members = List.of(rig.stampLog("a", StampLog.FUNDS));
         record(200);
         rig.world.host("a").kill();
-        rig.world
-                .host("a")
-                .disk()
-                .flipBit(Store.logPath(SessionStore.FUNDS) + "/" + "0".repeat(20) + ".segment", 100, 0);
+        rig.world.host("a").disk().flipBit(Store.logPath(StampLog.FUNDS) + "/" + "0".repeat(20) + ".segment", 100, 0);
 
         members = List.of(rig.member("a", ofA));
         rig.runMillis(3000);
@@ -447,7 +442,7 @@ class FundsArchivingTest {
         trim();
         assertThat(isUnfinished()).isFalse();
 
-        ofA.flipBit(ofA.files(SessionStore.FUNDS).getFirst(), Segments.HEADER_BYTES + 5, 0);
+        ofA.flipBit(ofA.files(StampLog.FUNDS).getFirst(), Segments.HEADER_BYTES + 5, 0);
         assertThat(verify()).isEqualTo(Damage.gapAt(0));
         rig.runMillis(5000);
         assertThat(vital(Vital.ARCHIVE_DAMAGED)).isPositive();
@@ -461,7 +456,7 @@ class FundsArchivingTest {
         backUp();
         record(200);
         trim();
-        ofA.delete(ofA.files(SessionStore.FUNDS).getFirst());
+        ofA.delete(ofA.files(StampLog.FUNDS).getFirst());
 
         start(true);
         awaitAll(ReplicaIntegrity.ARCHIVE_LOSS);
@@ -476,7 +471,7 @@ class FundsArchivingTest {
         start(false);
         backUp();
         record(1);
-        String file = ofA.files(SessionStore.FUNDS).getFirst();
+        String file = ofA.files(StampLog.FUNDS).getFirst();
         if (fileIsGone) {
             ofA.delete(file);
         } else {
@@ -520,7 +515,7 @@ class FundsArchivingTest {
         start(false);
         backUp();
         record(1);
-        String first = ofA.files(SessionStore.FUNDS).getFirst();
+        String first = ofA.files(StampLog.FUNDS).getFirst();
         ofA.rename(first, first.replace("0000.segment", "1000.segment"));
         damageLog();
 
@@ -535,7 +530,7 @@ class FundsArchivingTest {
         rig.runMillis(6000);
     }
 
-    private SessionStore a() {
+    private StampLog a() {
         return members.getFirst();
     }
 
@@ -568,9 +563,9 @@ class FundsArchivingTest {
 
     private void trim() {
         rig.world.host("tool").kill();
-        Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(SessionStore.FUNDS), NAMES, Cursor.START);
+        Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(StampLog.FUNDS), NAMES, Cursor.START);
         rig.runMillis(500);
-        stream.pin(SessionStore.CONSUMER, a().visible());
+        stream.pin(StampLog.CONSUMER, a().visible());
         rig.runMillis(5000);
     }
 
@@ -607,7 +602,7 @@ class FundsArchivingTest {
     }
 
     private static Segments files(SimDisk archive) {
-        return new Segments(new Folder(archive, SessionStore.FUNDS, 1));
+        return new Segments(new Folder(archive, StampLog.FUNDS, 1));
     }
 
     private static long first(SimDisk archive) {

@@ -28,11 +28,11 @@ class HeapReclaimerTest {
     void aStoreAsksForOneBeforeItLoadsAStateAgain() {
         Rig rig = new Rig(1);
         var machine = rig.world.host("a");
-        SessionStore first = rig.sessionStore("a", SessionStore.HEAVY);
+        StampLog first = rig.stampLog("a", StampLog.HEAVY);
         first.record(LongStream.of(1));
         rig.await(() -> first.store().newestSnapshotEnd() > 0);
         machine.kill();
-        SessionStore restarted = rig.sessionStore("a", SessionStore.HEAVY);
+        StampLog restarted = rig.stampLog("a", StampLog.HEAVY);
         assertThat(machine.collections()).isZero();
 
         AtomicBoolean loaded = new AtomicBoolean();

@@ -18,56 +18,55 @@ class RetentionTest {
 
     @Test
     void theGraceLastsUntilTheDiskIsNearlyShort() {
-        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
-        Upstream stream = follow(SessionStore.GRACED);
-        sessionStore.record(rangeClosed(1, 250));
+        StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
+        Upstream stream = follow(StampLog.GRACED);
+        stampLog.record(rangeClosed(1, 250));
         rig.runMillis(200);
-        stream.pin(SessionStore.CONSUMER, sessionStore.visible());
+        stream.pin(StampLog.CONSUMER, stampLog.visible());
         rig.runMillis(2000);
-        assertThat(sessionStore.status().diskBytes()).isGreaterThan(BUDGET_BYTES / 2);
-        assertThat(sessionStore.status().start()).isZero();
+        assertThat(stampLog.status().diskBytes()).isGreaterThan(BUDGET_BYTES / 2);
+        assertThat(stampLog.status().start()).isZero();
 
-        sessionStore.record(rangeClosed(251, 350));
+        stampLog.record(rangeClosed(251, 350));
         rig.runMillis(1000);
-        assertThat(sessionStore.status().diskBytes()).isLessThan(BUDGET_BYTES * 3 / 4);
+        assertThat(stampLog.status().diskBytes()).isLessThan(BUDGET_BYTES * 3 / 4);
     }
 
     @Test
     void theGraceGivesWayOnlyAtThreeQuartersAndHasNoOrderRefused() {
-        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
-        Upstream stream = follow(SessionStore.GRACED);
+        StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
+        Upstream stream = follow(StampLog.GRACED);
         long most = 0;
         for (int entry = 1; entry <= 400; entry++) {
-            sessionStore.record(rangeClosed(entry, entry));
-            stream.pin(SessionStore.CONSUMER, sessionStore.visible());
+            stampLog.record(rangeClosed(entry, entry));
+            stream.pin(StampLog.CONSUMER, stampLog.visible());
             for (int millis = 0; millis < 10; millis++) {
                 rig.runMillis(1);
-                most = Math.max(most, sessionStore.status().diskBytes());
-                assertThat(sessionStore.status().start() == 0 || most > BUDGET_BYTES * 3 / 4)
+                most = Math.max(most, stampLog.status().diskBytes());
+                assertThat(stampLog.status().start() == 0 || most > BUDGET_BYTES * 3 / 4)
                         .isTrue();
-                assertThat(sessionStore.isShortOfDisk(rig.world.host("a").disk()))
-                        .isFalse();
+                assertThat(stampLog.isShortOfDisk(rig.world.host("a").disk())).isFalse();
             }
         }
-        assertThat(sessionStore.status().start()).isPositive();
+        assertThat(stampLog.status().start()).isPositive();
     }
 
     @Test
     void theGraceGivesWayToALargeSnapshotToo() {
-        SessionStore sessionStore = rig.sessionStore("a", SessionStore.GRACED);
-        sessionStore.stateBytes = BUDGET_BYTES * 27 / 100;
-        Upstream stream = follow(SessionStore.GRACED);
+        StampLog stampLog = rig.stampLog("a", StampLog.GRACED);
+        stampLog.stateBytes = BUDGET_BYTES * 27 / 100;
+        Upstream stream = follow(StampLog.GRACED);
         for (int entry = 1; entry <= 400; entry++) {
-            sessionStore.record(rangeClosed(entry, entry));
-            stream.pin(SessionStore.CONSUMER, sessionStore.visible());
+            stampLog.record(rangeClosed(entry, entry));
+            stream.pin(StampLog.CONSUMER, stampLog.visible());
             for (int millis = 0; millis < 50; millis++) {
                 rig.runMillis(1);
-                assertThat(sessionStore.isShortOfDisk(rig.world.host("a").disk()))
-                        .as(sessionStore.status()::toString)
+                assertThat(stampLog.isShortOfDisk(rig.world.host("a").disk()))
+                        .as(stampLog.status()::toString)
                         .isFalse();
             }
         }
-        assertThat(sessionStore.status().start()).isPositive();
+        assertThat(stampLog.status().start()).isPositive();
     }
 
     private Upstream follow(String service) {

@@ -58,27 +58,27 @@ public final class Rig {
         return spec(1, "secret");
     }
 
-    /** Starts a process that holds a copy of a session store, and lets it open its files. */
-    public SessionStore sessionStore(String process, String service) {
-        return sessionStore(process, service, null);
+    /** Starts a process that holds a copy of a log of stamps, and lets it open its files. */
+    public StampLog stampLog(String process, String service) {
+        return stampLog(process, service, null);
     }
 
     /** The same, for a ledger with an archive. */
-    SessionStore twin(String process, Disk archive) {
-        return sessionStore(process, ServiceNames.SETTLEMENT, archive);
+    StampLog twin(String process, Disk archive) {
+        return stampLog(process, ServiceNames.SETTLEMENT, archive);
     }
 
     /** The same, for a funds log. */
-    SessionStore member(String process, Disk archive) {
-        return sessionStore(process, SessionStore.FUNDS, archive);
+    StampLog member(String process, Disk archive) {
+        return stampLog(process, StampLog.FUNDS, archive);
     }
 
-    SessionStore sessionStore(String process, String service, @Nullable Disk archive) {
-        SessionStore sessionStore = world.host(process)
-                .start(platform -> new SessionStore(
+    StampLog stampLog(String process, String service, @Nullable Disk archive) {
+        StampLog stampLog = world.host(process)
+                .start(platform -> new StampLog(
                         new Mesh(platform, tuned, process), world.host(process).disk(), service, archive));
-        await(() -> sessionStore.store().log() != null || sessionStore.store().needsSnapshot());
-        return sessionStore;
+        await(() -> stampLog.store().log() != null || stampLog.store().needsSnapshot());
+        return stampLog;
     }
 
     /** Starts a tool that follows logs and runs {@code consumer} each turn. */

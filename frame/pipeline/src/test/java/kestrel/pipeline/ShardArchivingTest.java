@@ -27,7 +27,7 @@ class ShardArchivingTest {
     @Test
     void aTwinThatCannotArchiveIsNotWhole() {
         archive("a").leaveFree(0);
-        SessionStore a = start("a");
+        StampLog a = start("a");
         record(List.of(a, start("b")));
 
         assertThat(a.status().wholeness()).isEqualTo(ReplicaIntegrity.ARCHIVE_HOLE);
@@ -35,7 +35,7 @@ class ShardArchivingTest {
 
     @Test
     void aRetiredTwinIsNeededUntilItsRecordHasBeenCopied() {
-        SessionStore a = leaveTheRecordToTheRetiredTwin();
+        StampLog a = leaveTheRecordToTheRetiredTwin();
         start("c");
         a.retiredPeers = List.of("c");
 
@@ -54,7 +54,7 @@ class ShardArchivingTest {
         rig.world.host("a").kill();
         forgetArchive("a");
         start("c");
-        SessionStore a = start("a");
+        StampLog a = start("a");
         a.retiredPeers = List.of("c");
         rig.runMillis(15_000);
 
@@ -64,7 +64,7 @@ class ShardArchivingTest {
 
     @Test
     void anAuditWaitsWhileTheRecordIsBeingCopiedAndThenAnswersForIt() {
-        SessionStore a = leaveTheRecordToTheRetiredTwin();
+        StampLog a = leaveTheRecordToTheRetiredTwin();
         archive("a").leaveFree(0);
         start("c");
         a.retiredPeers = List.of("c");
@@ -83,12 +83,12 @@ class ShardArchivingTest {
     }
 
     /** As after two moves. Returns a twin that has heard only from the other new one. */
-    private SessionStore leaveTheRecordToTheRetiredTwin() {
+    private StampLog leaveTheRecordToTheRetiredTwin() {
         record(Rig.NAMES.stream().map(this::start).toList());
         Rig.NAMES.forEach(name -> rig.world.host(name).kill());
         List.of("a", "b").forEach(this::forgetArchive);
-        SessionStore a = start("a");
-        SessionStore b = start("b");
+        StampLog a = start("a");
+        StampLog b = start("b");
         rig.await(() -> a.status().whole() && b.status().whole());
         rig.runMillis(15_000);
         assertThat(files("a").starts().first()).isPositive();
@@ -104,29 +104,29 @@ class ShardArchivingTest {
                 .forEach(data::delete);
     }
 
-    private SessionStore start(String name) {
-        return rig.sessionStore(name, SHARD, archive(name));
+    private StampLog start(String name) {
+        return rig.stampLog(name, SHARD, archive(name));
     }
 
-    private void record(List<SessionStore> twins) {
+    private void record(List<StampLog> twins) {
         rig.runMillis(1000);
         long now = rig.world.trueWallMicros();
         twins.forEach(twin -> twin.record(rangeClosed(now + 1, now + 200).map(Stamp::at)));
         rig.runMillis(3000);
         Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt(SHARD), Rig.NAMES, Cursor.START);
         rig.runMillis(500);
-        stream.pin(SessionStore.CONSUMER, twins.getFirst().visible());
+        stream.pin(StampLog.CONSUMER, twins.getFirst().visible());
         rig.runMillis(5000);
     }
 
-    private boolean canSpareRetired(SessionStore twin) {
+    private boolean canSpareRetired(StampLog twin) {
         List<Boolean> answers = new ArrayList<>();
         rig.world.host("a").post(() -> answers.add(twin.store().canSpare("c")));
         rig.await(() -> !answers.isEmpty());
         return answers.getFirst();
     }
 
-    private String verify(SessionStore twin) {
+    private String verify(StampLog twin) {
         List<String> answers = new ArrayList<>();
         rig.world.host("a").post(() -> twin.store().verifyArchive(answers::add));
         rig.await(() -> !answers.isEmpty());

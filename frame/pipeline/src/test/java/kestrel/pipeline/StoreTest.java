@@ -30,8 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
     private final Rig rig = new Rig(1);
-    private final SessionStore a = rig.sessionStore("a", "tape");
-    private final SessionStore b = rig.sessionStore("b", "tape");
+    private final StampLog a = rig.stampLog("a", "tape");
+    private final StampLog b = rig.stampLog("b", "tape");
     private final SimDisk disk = rig.world.host("a").disk();
     private final Upstream stream = rig.tool(() -> {}).open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
 
@@ -49,7 +49,7 @@ class StoreTest {
     void trimsOnlyWhatItsConsumerHasLetGo() {
         assertThat(a.status().start()).isZero();
 
-        stream.pin(SessionStore.CONSUMER, 2000);
+        stream.pin(StampLog.CONSUMER, 2000);
         rig.runMillis(500);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
     }
@@ -63,9 +63,9 @@ class StoreTest {
         }
         Store.doubt(new Folder(disk, "", Rig.spec().id()), "tape");
 
-        assertThat(rig.sessionStore("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
+        assertThat(rig.stampLog("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
         rig.world.host("a").kill();
-        assertThat(rig.sessionStore("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
+        assertThat(rig.stampLog("a", "tape").store().isInDoubt()).isEqualTo(hasFiles);
     }
 
     @Test
@@ -75,7 +75,7 @@ class StoreTest {
         byte[] intact = disk.readAll(segment);
         disk.zero(segment, 30, 300);
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
-        SessionStore restarted = rig.sessionStore("a", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
         rig.runMillis(500);
         assertThat(restarted.store().covered().output()).isEqualTo(Cursor.START);
 
@@ -94,7 +94,7 @@ class StoreTest {
             disk.files("marks").forEach(disk::delete);
         }
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("b"));
-        SessionStore restarted = rig.sessionStore("a", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
         rig.runMillis(2000);
         assertThat(restarted.status().whole()).isFalse();
 
@@ -109,7 +109,7 @@ class StoreTest {
         byte[] intact = disk.readAll(last);
         damageBothTwins(own -> own.cut(last, intact.length - 7));
 
-        List<SessionStore> restarted = List.of(rig.sessionStore("a", "tape"), rig.sessionStore("b", "tape"));
+        List<StampLog> restarted = List.of(rig.stampLog("a", "tape"), rig.stampLog("b", "tape"));
         rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
         assertThat(disk.readAll(last)).isEqualTo(intact);
     }
@@ -138,19 +138,19 @@ class StoreTest {
             own.cut(last, own.readAll(last).length - 7);
             own.delete("marks/tape/tail");
         });
-        SessionStore restarted = rig.sessionStore("a", "tape");
-        rig.sessionStore("b", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
+        rig.stampLog("b", "tape");
         rig.runMillis(3000);
         assertThat(restarted.status().wholeness()).isEqualTo(ReplicaIntegrity.LOG_HOLE);
 
-        stream.pin(SessionStore.CONSUMER, a.visible());
+        stream.pin(StampLog.CONSUMER, a.visible());
         rig.await(() -> restarted.status().whole());
     }
 
     @Test
     void trimsByThePinOfAConsumerThatReachesOnlyItsTwin() {
         rig.world.network().cutBothWays(rig.world.host("a"), rig.world.host("tool"));
-        stream.pin(SessionStore.CONSUMER, 2000);
+        stream.pin(StampLog.CONSUMER, 2000);
 
         rig.await(() -> a.status().start() > 0);
         assertThat(a.status().start()).isBetween(2000L - 512, 2000L);
@@ -205,7 +205,7 @@ class StoreTest {
 
     @Test
     void repairsTheHeaderOfALogThatHasNoEntry() {
-        SessionStore empty = rig.sessionStore("c", "empty");
+        StampLog empty = rig.stampLog("c", "empty");
         rig.await(() -> empty.store().isWhole());
         SimDisk own = rig.world.host("c").disk();
         String segment = own.files(Store.logPath("empty")).getFirst();
@@ -230,10 +230,10 @@ class StoreTest {
                     .forEach(segment -> own.flipBit(segment, offset, 0));
         }
 
-        List<SessionStore> restarted = List.of(rig.sessionStore("a", "tape"), rig.sessionStore("b", "tape"));
+        List<StampLog> restarted = List.of(rig.stampLog("a", "tape"), rig.stampLog("b", "tape"));
 
         rig.await(() -> restarted.stream().allMatch(twin -> twin.status().whole()));
-        assertThat(restarted).map(SessionStore::visible).containsOnly(a.visible());
+        assertThat(restarted).map(StampLog::visible).containsOnly(a.visible());
     }
 
     /** Its upstream may have trimmed by a pin from before its disk was lost. */
@@ -252,7 +252,7 @@ class StoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aVoterHasItsLogBeforeItsStateEvenIfThatMustComeFromTheOlderSnapshot(boolean newestIsDamaged) {
-        SessionStore voter = rig.sessionStore("c", SessionStore.VOTER);
+        StampLog voter = rig.stampLog("c", StampLog.VOTER);
         for (int last = 100; last <= 300; last += 100) {
             int snapshots = voter.status().snapshots().size();
             long before = voter.store().newestSnapshotEnd();
@@ -268,11 +268,11 @@ class StoreTest {
                 .toList();
         SimDisk own = rig.world.host("c").disk();
         if (newestIsDamaged) {
-            String newest = own.files(Store.snapshotPath(SessionStore.VOTER)).getLast();
+            String newest = own.files(Store.snapshotPath(StampLog.VOTER)).getLast();
             own.flipBit(newest, own.readAll(newest).length - 1, 0);
         }
 
-        SessionStore restarted = rig.sessionStore("c", SessionStore.VOTER);
+        StampLog restarted = rig.stampLog("c", StampLog.VOTER);
         rig.await(() -> restarted.openings.size() == 2);
         assertThat(restarted.openings)
                 .containsExactly(ends.getLast(), newestIsDamaged ? ends.getFirst() : ends.getLast());
@@ -288,7 +288,7 @@ class StoreTest {
     @MethodSource("diskOperations")
     void losingPowerWhileTakingATwinsSnapshotLeavesTheOldFilesOrTheNew(int operations) {
         long end = a.visible();
-        stream.pin(SessionStore.CONSUMER, 2000);
+        stream.pin(StampLog.CONSUMER, 2000);
         rig.runMillis(500);
         rig.await(() -> {
             a.store().replaceWith(_ -> true);
@@ -300,7 +300,7 @@ class StoreTest {
         rig.world.host("a").cutPower();
         disk.disarm();
 
-        SessionStore restarted = rig.sessionStore("a", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
         assertThat(restarted.store().needsSnapshot()).isFalse();
         assertThat(restarted.lostLog).isFalse();
         assertThat(restarted.visible()).isEqualTo(end);
@@ -312,7 +312,7 @@ class StoreTest {
         Objects.requireNonNull(a.store().log()).sealBefore(start);
         a.record(rangeClosed(201, 400));
         b.record(rangeClosed(201, 400));
-        stream.pin(SessionStore.CONSUMER, start);
+        stream.pin(StampLog.CONSUMER, start);
         rig.await(() -> a.status().start() == start);
         rig.runMillis(1000);
         assertThat(b.status().start()).isBetween(start - 512, start - 1);
@@ -332,7 +332,7 @@ class StoreTest {
         disk.zero(first, 0, Segments.HEADER_BYTES);
         byte[] headless = disk.readAll(first);
 
-        SessionStore restarted = rig.sessionStore("a", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
         rig.runMillis(5000);
         assertThat(disk.readAll(first)).isEqualTo(headless);
         assertThat(restarted.status().whole()).isFalse();
@@ -344,12 +344,12 @@ class StoreTest {
 
     @Test
     void takesItsTwinsSnapshotWhenBothOfItsOwnAreDamagedAndItsLogIsTrimmed() {
-        stream.pin(SessionStore.CONSUMER, 2000);
+        stream.pin(StampLog.CONSUMER, 2000);
         rig.runMillis(500);
         rig.world.host("a").kill();
         disk.files(Store.snapshotPath("tape")).forEach(snapshot -> disk.cut(snapshot, 25));
 
-        SessionStore restarted = rig.sessionStore("a", "tape");
+        StampLog restarted = rig.stampLog("a", "tape");
         rig.await(() -> restarted.visible() == b.visible() && restarted.status().whole());
         assertThat(rig.world.rarePaths()).containsKey(RarePath.COPIED_FROM_PEER);
         assertThat(restarted.status().start()).isEqualTo(b.status().start());

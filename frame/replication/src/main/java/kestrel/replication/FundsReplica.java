@@ -57,6 +57,7 @@ public final class FundsReplica extends Replica<Sequencer> {
     private final NewPartitionMember newcomer;
     private final @Nullable PromotionNotice promotionNotice;
 
+    private long dialledVersion = -1;
     private @Nullable Venue consumersOf;
     private @Nullable List<String> consumers;
     private @Nullable ArchiveScope archiveScope;
@@ -166,6 +167,7 @@ public final class FundsReplica extends Replica<Sequencer> {
             promotionNotice.step(nowNanos);
         }
         tendSplit(nowNanos);
+        dialTwins();
         if (role() instanceof Leader(Mandate mandate, Sequencer sequencer)) {
             reconfigure(mandate, sequencer, nowNanos);
         }
@@ -298,6 +300,15 @@ public final class FundsReplica extends Replica<Sequencer> {
                 && venue != null
                 && venue.sites().equals(sequencer.venue().sites());
         return lease.status(speaks ? SiteStatus.Part.LEADS : SiteStatus.Part.VOTES);
+    }
+
+    /** A new leader follows every shard and the ledger, and should not have to connect to them first. */
+    private void dialTwins() {
+        Venue venue = leaders.venue();
+        if (venue != null && venue.version() != dialledVersion && role() instanceof Follower) {
+            dialledVersion = venue.version();
+            venue.placement().twins().stream().flatMap(List::stream).forEach(group.host.mesh()::link);
+        }
     }
 
     private void tendSplit(long nowNanos) {

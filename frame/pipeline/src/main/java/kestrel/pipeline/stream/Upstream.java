@@ -7,13 +7,12 @@ import kestrel.log.Cursor;
 import kestrel.platform.Agent;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Decoder;
-import kestrel.protocol.Stamp;
 import kestrel.state.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One log, or one lane of it, taken in order from whichever copy has it. It moves to another copy when a connection
- * closes, or when that copy stays ahead of the one in use, which covers a copy that is paused, cut off or recovering.
+ * One log, or one lane of it, taken in order from whichever replica has it. It moves to another replica when the connection
+ * closes, when the process in use falls silent ({@link PeerProbe}), or when another stays ahead of it, as while it recovers.
  *
  * <p>Entries wait here, within a window, until the consumer takes them with {@link #entry} and {@link #advance}.
  */
@@ -25,6 +24,15 @@ public final class Upstream {
 
     private static final int LATE_TIMES = 4;
     private static final long SHUNNED_NANOS = 30_000_000_000L;
+
+    /** A replica that has been away has cold code and a backlog of upkeep, and may well fail again. */
+    private static final long PROBATION_NANOS = 10_000_000_000L;
+
+    private static final long FAR_BEHIND_NANOS = 200_000_000;
+
+    /** The head start that a new stream gives its preferred replica. */
+    private static final long FIRST_ANSWER_NANOS = 2_000_000;
+
     private static final long NONE = -1;
 
     private final Upstreams all;
@@ -45,6 +53,7 @@ public final class Upstream {
     private long rivalPosition;
     private long rivalWatermark;
     private boolean rivalHasEntries;
+    private long probeAt = Agent.IDLE;
     private int lateTimes;
 
     /** Whether {@link Upstreams} will step it in this turn. */
@@ -320,10 +329,34 @@ public final class Upstream {
             grantedBytes = receivedBytes + spec.windowBytes();
             active.grant(grantedBytes);
         }
+        if (active.peer.isSuspect() && leaveSilentReplica(nowNanos, active)) {
+            return nowNanos;
+        }
         if (nowNanos >= reviewAt) {
             review(nowNanos, active);
         }
         return Math.min(deadline, watchRivals(nowNanos, Objects.requireNonNull(active)));
+    }
+
+    /** It does not wait for another to get ahead, since none will while the same failure has the log's leader replaced. */
+    private boolean leaveSilentReplica(long nowNanos, UpstreamReplica current) {
+        UpstreamReplica other = best(nowNanos);
+        if (other == null
+                || !other.isServing()
+                || other.ended != null
+                || other.peer.isSuspect()
+                || other.nanosBehind(current) > FAR_BEHIND_NANOS) {
+            return false;
+        }
+        switchTo(other, nowNanos);
+        other.peer.probe(nowNanos);
+        return true;
+    }
+
+    private void switchTo(UpstreamReplica other, long nowNanos) {
+        all.mesh().platform().reached(RarePath.STREAM_SWITCHED);
+        activate(other);
+        reviewAt = nowNanos + REVIEW_NANOS;
     }
 
     private long watchRivals(long nowNanos, UpstreamReplica current) {
@@ -336,13 +369,16 @@ public final class Upstream {
                 return nowNanos;
             }
         }
-        if (overtakenAt != NONE && nowNanos < overtakenAt + OVERTAKEN_NANOS) {
-            return overtakenAt + OVERTAKEN_NANOS;
+        long patienceNanos = current.hasEverAnswered ? OVERTAKEN_NANOS : FIRST_ANSWER_NANOS;
+        if (overtakenAt != NONE && nowNanos < overtakenAt + patienceNanos) {
+            return Math.min(overtakenAt + patienceNanos, probeIfLate(nowNanos, current));
         }
         UpstreamReplica rival = null;
         for (int i = 0; i < copies.size(); i++) {
             UpstreamReplica copy = copies.get(i);
-            if (copy.isServing() && isAhead(copy.tipPosition, copy.tipWatermark, rival == null ? current : rival)) {
+            if (copy.isServing()
+                    && !copy.peer.isSuspect()
+                    && isAhead(copy.tipPosition, copy.tipWatermark, rival == null ? current : rival)) {
                 rival = copy;
             }
         }
@@ -351,26 +387,41 @@ public final class Upstream {
             return Agent.IDLE;
         }
         if (overtakenAt != NONE) {
-            all.mesh().platform().reached(RarePath.STREAM_SWITCHED);
-            activate(rival);
-            reviewAt = nowNanos + REVIEW_NANOS;
+            switchTo(rival, nowNanos);
             return nowNanos;
         }
         overtakenAt = nowNanos;
         rivalHasEntries = rival.tipPosition > current.tipPosition;
         rivalPosition = rival.tipPosition;
         rivalWatermark = rival.tipWatermark;
-        return overtakenAt + OVERTAKEN_NANOS;
+        // A lane hears of entries that have nothing for it only at the pace of its progress.
+        long owedNanos = PeerProbe.LEAST_QUIET_NANOS + (spec.lane() < 0 ? 0 : spec.progressNanos());
+        probeAt = rivalHasEntries && isAwaited() ? nowNanos + owedNanos : Agent.IDLE;
+        return Math.min(overtakenAt + patienceNanos, probeAt);
+    }
+
+    /** A link with little traffic is not probed for being quiet, but only once it owes entries that another replica has. */
+    private long probeIfLate(long nowNanos, UpstreamReplica current) {
+        if (nowNanos >= probeAt) {
+            probeAt = Agent.IDLE;
+            current.peer.probe(nowNanos);
+        }
+        return probeAt;
+    }
+
+    /** Whether a client may be waiting for each entry. */
+    private boolean isAwaited() {
+        return spec.paceNanos() == 0 && slowedNanos == 0;
     }
 
     /** Only where a client waits, and where one machine can be slower than another. */
     private boolean leaveSlowCopy(long nowNanos, UpstreamReplica current) {
         lateTimes = 0;
-        if (!isSpread || spec.paceNanos() > 0 || slowedNanos > 0) {
+        if (!isSpread || !isAwaited()) {
             return false;
         }
         for (UpstreamReplica copy : copies) {
-            if (!copy.equals(current) && copy.isServing() && copy.live && !copy.busy && nowNanos >= copy.shunnedUntil) {
+            if (!copy.equals(current) && copy.isSound() && nowNanos >= copy.shunnedUntil) {
                 current.shunnedUntil = nowNanos + SHUNNED_NANOS;
                 activate(copy);
                 return true;
@@ -383,44 +434,50 @@ public final class Upstream {
         return !of.answered || position > of.tipPosition || (position == of.tipPosition && watermark > of.tipWatermark);
     }
 
-    /** Has the standbys compare their history with ours, and moves to a preferred copy that is keeping up. */
+    /** Has the standbys compare their history with ours, and moves to a preferred replica that is keeping up. */
     private void review(long nowNanos, UpstreamReplica current) {
         reviewAt = nowNanos + REVIEW_NANOS;
         Cursor received = buffer.received();
         UpstreamReplica preferred = null;
+        UpstreamReplica onProbation = null;
         for (UpstreamReplica copy : copies) {
-            if (copy.isServing() && received != null) {
-                copy.checkChain(received);
-                boolean keepsUp = copy.tipPosition >= current.tipPosition
-                        || Stamp.micros(current.tipWatermark - Math.min(copy.tipWatermark, current.tipWatermark)) * 1000
-                                < OVERTAKEN_NANOS;
-                if (preferred == null
-                        && copy.live
-                        && !copy.busy
-                        && copy.ended == null
-                        && keepsUp
-                        && (nowNanos >= copy.shunnedUntil || copy.equals(current))
-                        && copy.link.silentNanos(nowNanos) < REVIEW_NANOS) {
-                    preferred = copy;
+            if (copy.hasEverAnswered && (!copy.isServing() || copy.nanosBehind(current) > FAR_BEHIND_NANOS)) {
+                copy.onProbationUntil = nowNanos + PROBATION_NANOS;
+            }
+            if (!copy.isServing() || received == null) {
+                continue;
+            }
+            copy.checkChain(received);
+            copy.peer.calibrate(nowNanos);
+            boolean isInUse = copy.equals(current);
+            if (copy.isSound()
+                    && copy.nanosBehind(current) < OVERTAKEN_NANOS
+                    && (isInUse || nowNanos >= copy.shunnedUntil)
+                    && copy.link.silentNanos(nowNanos) < REVIEW_NANOS) {
+                if (isInUse || nowNanos >= copy.onProbationUntil) {
+                    preferred = preferred == null ? copy : preferred;
+                } else {
+                    onProbation = onProbation == null ? copy : onProbation;
                 }
             }
         }
+        preferred = preferred == null ? onProbation : preferred;
         if (preferred != null && !preferred.equals(current)) {
             activate(preferred);
         }
     }
 
-    /** The copy to try when none is in use: one known to be live and not busy if possible, else any that may answer. */
+    /** The replica to try next: one known to be live and not busy if possible, else any that may answer. */
     private @Nullable UpstreamReplica best(long nowNanos) {
         UpstreamReplica best = null;
         int bestRank = 0;
         for (int i = 0; i < copies.size(); i++) {
             UpstreamReplica copy = copies.get(i);
             int rank;
-            if (copy.isServing() && copy.ended == null) {
+            if (copy.isServing() && copy.ended == null && !copy.peer.isSuspect()) {
                 rank = !copy.live ? 3 : copy.busy ? 4 : 5;
             } else if (copy.isSubscribed() || (copy.ended != StreamEnd.DIVERGED && nowNanos >= copy.retryAt())) {
-                rank = copy.ended == null ? 2 : 1;
+                rank = copy.ended == null && !copy.peer.isSuspect() ? 2 : 1;
             } else {
                 rank = 0;
             }

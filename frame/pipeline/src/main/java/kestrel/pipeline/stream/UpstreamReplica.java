@@ -6,12 +6,14 @@ import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer's subscription to one copy of a log. An active one brings entries; a standby only says where it ends. */
 final class UpstreamReplica {
     private static final long RETRY_NANOS = 100_000_000;
 
+    final PeerProbe peer;
     final Link link;
     /** The end of the copy's log and its watermark, as last heard. */
     long tipPosition;
@@ -19,8 +21,11 @@ final class UpstreamReplica {
     long tipWatermark;
     /** Until when it is not preferred, because it was slow. */
     long shunnedUntil = Long.MIN_VALUE;
+    /** Until when it is not taken back from a sound replica, because it was away or behind. */
+    long onProbationUntil = Long.MIN_VALUE;
 
     boolean answered;
+    boolean hasEverAnswered;
     boolean live;
     boolean busy;
     boolean repairing;
@@ -36,9 +41,10 @@ final class UpstreamReplica {
     private long pinSent = -1;
     private int pinGeneration;
 
-    UpstreamReplica(Upstream stream, Link link, int slot) {
+    UpstreamReplica(Upstream stream, PeerProbe peer, int slot) {
         this.stream = stream;
-        this.link = link;
+        this.peer = peer;
+        link = peer.link;
         this.slot = slot;
     }
 
@@ -57,6 +63,18 @@ final class UpstreamReplica {
     /** Subscribed and known to serve the stream. */
     boolean isServing() {
         return answered && isSubscribed();
+    }
+
+    /** How far it was behind another when both were last heard, in the log's own time. */
+    long nanosBehind(UpstreamReplica other) {
+        return tipPosition >= other.tipPosition
+                ? 0
+                : Stamp.micros(other.tipWatermark - Math.min(tipWatermark, other.tipWatermark)) * 1000;
+    }
+
+    /** Whether there is nothing against taking entries from it. */
+    boolean isSound() {
+        return isServing() && live && !busy && ended == null && !peer.isSuspect();
     }
 
     /** When to subscribe again, if it is not subscribed. */
@@ -114,6 +132,7 @@ final class UpstreamReplica {
         tipPosition = message.varint();
         tipWatermark = message.i64();
         answered = true;
+        hasEverAnswered = true;
         stream.stir();
         boolean reads = message.hasRemaining() && stream.onEntries(this, message);
         if (ended != StreamEnd.UNREADABLE || reads) {

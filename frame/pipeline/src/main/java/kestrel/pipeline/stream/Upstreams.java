@@ -3,8 +3,11 @@ package kestrel.pipeline.stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import kestrel.log.Cursor;
+import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
@@ -19,16 +22,22 @@ public final class Upstreams implements Agent {
     private final List<Upstream> streams = new ArrayList<>();
     private final List<@Nullable UpstreamReplica> slots = new ArrayList<>();
     private final ArrayDeque<Upstream> stirred = new ArrayDeque<>();
+    /** In the order in which they were first used, so that a simulation repeats. */
+    private final List<PeerProbe> peers = new ArrayList<>();
+
+    private final Map<Link, PeerProbe> peersByLink = new HashMap<>();
     private long serial;
+    private long watchNanos = IDLE;
     private long dueNanos = IDLE;
     private long sweepNanos;
 
     public Upstreams(Mesh mesh) {
         this.mesh = mesh;
-        mesh.onLinkChange(_ -> sweepNanos = 0);
+        mesh.onLinkChange(_ -> sweepNow());
         mesh.on(MessageType.STREAM_DATA, (_, message) -> {
             UpstreamReplica copy = addressee(message);
             if (copy != null) {
+                copy.peer.onData(mesh.platform().nanos());
                 copy.onData(message);
             }
         });
@@ -75,6 +84,12 @@ public final class Upstreams implements Agent {
     /** Call it after the consumers' own steps, so that what they took is asked for again in the same turn. */
     @Override
     public long step(long nowNanos) {
+        if (nowNanos >= watchNanos) {
+            watchNanos = IDLE;
+            for (int i = 0; i < peers.size(); i++) {
+                watchBy(peers.get(i).watch(nowNanos));
+            }
+        }
         if (nowNanos >= Math.min(dueNanos, sweepNanos)) {
             dueNanos = IDLE;
             sweepNanos = nowNanos + SWEEP_NANOS;
@@ -83,7 +98,16 @@ public final class Upstreams implements Agent {
         for (Upstream stream; (stream = stirred.poll()) != null; stream.stirred = false) {
             dueNanos = Math.min(dueNanos, stream.step(nowNanos));
         }
-        return dueNanos;
+        return Math.min(dueNanos, watchNanos);
+    }
+
+    void watchBy(long nanos) {
+        watchNanos = Math.min(watchNanos, nanos);
+    }
+
+    /** Has every stream stepped at the next chance. */
+    void sweepNow() {
+        sweepNanos = 0;
     }
 
     void stepSoon(Upstream stream) {
@@ -104,9 +128,16 @@ public final class Upstreams implements Agent {
             slot = slots.size();
             slots.add(null);
         }
-        UpstreamReplica copy = new UpstreamReplica(stream, mesh.link(process), slot);
+        UpstreamReplica copy = new UpstreamReplica(stream, peerOf(mesh.link(process)), slot);
         slots.set(slot, copy);
         return copy;
+    }
+
+    private PeerProbe peerOf(Link link) {
+        return peersByLink.computeIfAbsent(link, _ -> {
+            peers.add(new PeerProbe(this, link));
+            return peers.getLast();
+        });
     }
 
     void release(UpstreamReplica copy) {

@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Rig;
-import kestrel.pipeline.SessionStore;
+import kestrel.pipeline.StampLog;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -21,14 +21,14 @@ class MergeTest {
     @Test
     void waitsUntilAnIdleInputHasPassedTheStamp() {
         Merging merging = new Merging(1);
-        merging.sessionStores.get(0).record(LongStream.of(5, 9));
-        merging.sessionStores.get(1).promise(9);
-        merging.sessionStores.get(2).promise(4);
+        merging.stampLogs.get(0).record(LongStream.of(5, 9));
+        merging.stampLogs.get(1).promise(9);
+        merging.stampLogs.get(2).promise(4);
         merging.rig.runMillis(500);
         assertThat(merging.taken).isEmpty();
         assertThat(merging.merge.watermark()).isEqualTo(4);
 
-        merging.sessionStores.get(2).promise(5);
+        merging.stampLogs.get(2).promise(5);
         merging.rig.runMillis(500);
         assertThat(merging.taken).containsExactly(new Taken(5, 0));
         assertThat(merging.merge.watermark()).isEqualTo(5);
@@ -42,10 +42,10 @@ class MergeTest {
         for (long stamp = 1; stamp <= 100; stamp++) {
             for (int source : new int[] {2, 0, 1}) {
                 if (random.nextBoolean()) {
-                    merging.sessionStores.get(source).record(LongStream.of(stamp));
+                    merging.stampLogs.get(source).record(LongStream.of(stamp));
                     expected.add(new Taken(stamp, source));
                 }
-                merging.sessionStores.get(source).promise(stamp);
+                merging.stampLogs.get(source).promise(stamp);
             }
             merging.rig.world.host(Rig.NAMES.get(random.nextInt(3))).pause(Duration.ofMillis(random.nextInt(100)));
             merging.rig.runMillis(random.nextInt(30));
@@ -57,14 +57,14 @@ class MergeTest {
 
     private static final class Merging {
         final Rig rig;
-        final List<SessionStore> sessionStores = new ArrayList<>();
+        final List<StampLog> stampLogs = new ArrayList<>();
         final List<Taken> taken = new ArrayList<>();
         final Merge merge;
 
         Merging(long seed) {
             rig = new Rig(seed);
             for (String name : Rig.NAMES) {
-                sessionStores.add(rig.sessionStore(name, name));
+                stampLogs.add(rig.stampLog(name, name));
             }
             Upstreams upstreams = rig.tool(this::take);
             merge = new Merge(

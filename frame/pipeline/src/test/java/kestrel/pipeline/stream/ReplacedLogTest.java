@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import kestrel.log.Cursor;
 import kestrel.log.Log;
 import kestrel.pipeline.Rig;
-import kestrel.pipeline.SessionStore;
+import kestrel.pipeline.StampLog;
 import kestrel.pipeline.mesh.Link;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
@@ -21,8 +21,8 @@ class ReplacedLogTest {
     private static final int SLOT = 0;
 
     private final Rig rig = new Rig(1);
-    private final SessionStore empty = rig.sessionStore("a", "tape");
-    private final SessionStore twin = rig.sessionStore("b", "tape");
+    private final StampLog empty = rig.stampLog("a", "tape");
+    private final StampLog twin = rig.stampLog("b", "tape");
     private final Mesh consumer = rig.world.host("tool").start(platform -> new Mesh(platform, Rig.spec(), "tool"));
     private final Link link = consumer.link("a");
     private final List<StreamEnd> ends = new ArrayList<>();

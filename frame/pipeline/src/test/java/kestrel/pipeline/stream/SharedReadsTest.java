@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import kestrel.log.Cursor;
 import kestrel.pipeline.Rig;
-import kestrel.pipeline.SessionStore;
+import kestrel.pipeline.StampLog;
 import org.junit.jupiter.api.Test;
 
 class SharedReadsTest {
@@ -19,7 +19,7 @@ class SharedReadsTest {
     private final Rig rig = new Rig(1);
     private final List<Upstream> streams = new ArrayList<>();
     private final long[] taken = new long[CONSUMERS];
-    private final SessionStore sessionStore = rig.sessionStore("a", "tape");
+    private final StampLog stampLog = rig.stampLog("a", "tape");
     private long recorded;
 
     @Test
@@ -39,7 +39,7 @@ class SharedReadsTest {
 
     private void grow(int rounds) {
         for (int round = 0; round < rounds; round++) {
-            sessionStore.record(LongStream.rangeClosed(recorded + 1, recorded + ENTRIES_A_ROUND));
+            stampLog.record(LongStream.rangeClosed(recorded + 1, recorded + ENTRIES_A_ROUND));
             recorded += ENTRIES_A_ROUND;
             rig.world.host("a").post(() -> {});
             rig.runMillis(10);

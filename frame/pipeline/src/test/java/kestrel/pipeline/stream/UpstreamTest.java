@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import kestrel.log.Cursor;
 import kestrel.log.Segments;
 import kestrel.pipeline.Rig;
-import kestrel.pipeline.SessionStore;
+import kestrel.pipeline.StampLog;
 import kestrel.pipeline.Store;
 import kestrel.platform.RarePath;
 import kestrel.protocol.Bytes;
@@ -44,6 +44,99 @@ class UpstreamTest {
 
         assertThat(twins.taken).hasSize(200);
         assertThat(twins.switches()).isGreaterThan(switchesBefore);
+    }
+
+    @Test
+    void leavesAPausedReplicaWithinMillisecondsUnderSteadyTraffic() {
+        Twins twins = settledOnA();
+        twins.rig.world.host("a").pause(Duration.ofSeconds(10));
+        long owed = twins.recorded + 1;
+        twins.recordEachMillisecond(20);
+
+        assertThat(twins.taken).contains(owed);
+    }
+
+    @Test
+    void leavesASilentReplicaEvenIfNoOtherIsAheadAsDuringAnElection() {
+        Twins twins = settledOnA();
+        twins.rig.world.host("a").pause(Duration.ofSeconds(10));
+        twins.rig.runMillis(30);
+        twins.recordEachMillisecond(1);
+        twins.rig.runMillis(3);
+
+        assertThat(twins.taken).contains(twins.recorded);
+    }
+
+    @Test
+    void staysWithAReplicaThatHasNothingToSendHoweverFarItIs() {
+        Twins twins = new Twins(1);
+        List.of("a", "b")
+                .forEach(name ->
+                        twins.rig.world.network().impair(twins.rig.world.host(name), Duration.ofMillis(60), 1 << 30));
+        twins.recordAndTake(1);
+        twins.recordEachMillisecond(200);
+        twins.rig.runMillis(1000);
+        long switchesBefore = twins.switches();
+        for (int burst = 0; burst < 20; burst++) {
+            twins.recordEachMillisecond(50);
+            twins.rig.runMillis(300);
+        }
+
+        // Each burst ends in a probe. Only the few that meet a replica's own stall on its disk may count against it.
+        assertThat(twins.switches() - switchesBefore).isLessThan(5);
+    }
+
+    @Test
+    void aNewStreamStartsOnTheReplicaThatAnswers() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(10);
+        twins.rig.runMillis(1000);
+        twins.rig.world.host("a").pause(Duration.ofSeconds(10));
+        Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
+        twins.rig.world.host("tool").post(() -> {});
+        twins.rig.runMillis(10);
+
+        assertThat(late.hasNext()).isTrue();
+    }
+
+    @Test
+    void takesAReplicaThatWasAwayBackOnlyAfterTenSeconds() {
+        Twins twins = settledOnA();
+        twins.rig.world.host("a").kill();
+        twins.rig.runMillis(1000);
+        StampLog back = twins.rig.stampLog("a", "tape");
+        back.promise(twins.recorded);
+
+        twins.rig.runMillis(8000);
+        assertThat(back.isAwaited()).isFalse();
+        twins.rig.runMillis(3000);
+        assertThat(back.isAwaited()).isTrue();
+    }
+
+    @Test
+    void aReplicaOnProbationStillStandsInForASilentOne() {
+        Twins twins = settledOnA();
+        twins.rig.world.network().cutBothWays(twins.rig.world.host("a"), twins.rig.world.host("tool"));
+        twins.recordEachMillisecond(100);
+        twins.rig.runMillis(4000);
+        twins.rig.world.network().healAll();
+        twins.rig.runMillis(4000);
+        twins.recordEachMillisecond(100);
+        assertThat(twins.a.isAwaited()).isFalse();
+
+        twins.rig.world.host("b").pause(Duration.ofSeconds(10));
+        long owed = twins.recorded + 1;
+        twins.recordEachMillisecond(20);
+        assertThat(twins.taken).contains(owed);
+    }
+
+    private static Twins settledOnA() {
+        Twins twins = new Twins(1);
+        twins.recordAndTake(1);
+        twins.rig.runMillis(1000);
+        twins.recordEachMillisecond(100);
+        assertThat(twins.a.isAwaited()).isTrue();
+        return twins;
     }
 
     @Test
@@ -144,7 +237,7 @@ class UpstreamTest {
     void saysSoWhenEveryCopyHasTrimmedItsPosition() {
         Twins twins = new Twins(1);
         twins.recordAndTake(100);
-        twins.stream.pin(SessionStore.CONSUMER, twins.stream.position());
+        twins.stream.pin(StampLog.CONSUMER, twins.stream.position());
         twins.rig.await(() -> twins.a.status().start() > 0 && twins.b.status().start() > 0);
 
         Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
@@ -164,7 +257,7 @@ class UpstreamTest {
         twins.rig.runMillis(5000);
         assertThat(late.isUnreadableEverywhere()).isFalse();
 
-        twins.rig.sessionStore("b", "tape");
+        twins.rig.stampLog("b", "tape");
         twins.rig.await(late::hasNext);
         assertThat(late.stamp()).isEqualTo(1);
     }
@@ -177,7 +270,7 @@ class UpstreamTest {
             twins.rig.world.host(copy).kill();
             twins.damageFirstEntry(copy);
         }
-        List.of("a", "b").forEach(copy -> twins.rig.sessionStore(copy, "tape"));
+        List.of("a", "b").forEach(copy -> twins.rig.stampLog(copy, "tape"));
 
         Upstream late = twins.upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
 
@@ -220,8 +313,8 @@ class UpstreamTest {
 
     private static final class Twins {
         final Rig rig;
-        final SessionStore a;
-        final SessionStore b;
+        final StampLog a;
+        final StampLog b;
         final Upstreams upstreams;
         final Upstream stream;
         final List<Long> taken = new ArrayList<>();
@@ -229,8 +322,8 @@ class UpstreamTest {
 
         Twins(long seed) {
             rig = new Rig(seed);
-            a = rig.sessionStore("a", "tape");
-            b = rig.sessionStore("b", "tape");
+            a = rig.stampLog("a", "tape");
+            b = rig.stampLog("b", "tape");
             upstreams = rig.tool(this::take);
             stream = upstreams.open(StreamSpec.prompt("tape"), List.of("a", "b"), Cursor.START);
         }
@@ -255,6 +348,14 @@ class UpstreamTest {
             a.record(rangeClosed(recorded + 1, upTo));
             b.record(rangeClosed(recorded + 1, upTo));
             recorded = upTo;
+        }
+
+        void recordEachMillisecond(int times) {
+            for (int i = 0; i < times; i++) {
+                record(recorded + 1);
+                List.of("a", "b").forEach(name -> rig.world.host(name).post(() -> {}));
+                rig.runMillis(1);
+            }
         }
 
         void recordAndTake(long upTo) {

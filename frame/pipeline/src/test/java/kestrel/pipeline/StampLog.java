@@ -28,7 +28,7 @@ import kestrel.state.StateMachine;
 import org.jspecify.annotations.Nullable;
 
 /** A process with the least service that a {@link Store} can hold: it logs the stamps that a test gives it. */
-public final class SessionStore implements Agent, Source, Store.Owner<SessionStore.Stateless> {
+public final class StampLog implements Agent, Source, Store.Owner<StampLog.Stateless> {
     public static final String CONSUMER = "consumer";
 
     /** A service of this name opens its log first, as funds does. */
@@ -84,7 +84,7 @@ public final class SessionStore implements Agent, Source, Store.Owner<SessionSto
     @Nullable
     ArchiveScope scope = ArchiveScope.ALL;
 
-    SessionStore(Mesh mesh, Disk disk, String service, @Nullable Disk archiveDisk) {
+    StampLog(Mesh mesh, Disk disk, String service, @Nullable Disk archiveDisk) {
         this.mesh = mesh;
         mesh.listen();
         Archive archive = null;
@@ -127,6 +127,10 @@ public final class SessionStore implements Agent, Source, Store.Owner<SessionSto
 
     boolean isShortOfDisk(Disk disk) {
         return host.assessDisk(disk).isShort();
+    }
+
+    public boolean isAwaited() {
+        return host.isAwaited(this);
     }
 
     public ServiceStatus status() {

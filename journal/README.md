@@ -41,7 +41,7 @@ Why Kestrel is as it is: each problem, the options tried, and the wrong guesses.
 | [Fast FIX and WebSocket](fast-text-apis.md) | What keeps them from 300,000 a second within 10 ms? |
 | [Timers with generations](timer-generations.md) | How can no copy of a call, and no wait, make cancel on disconnect go wrong? |
 | [An extensible format](extensible-format.md), [the active version](active-version.md) | How is a field or a record added, and how can the old release come back after an upgrade? |
-| [Controls](controls.md), [receipts](receipts.md) | What do mass cancels, timers and safe repeats cost? |
+| [Controls](controls.md), [receipts](receipts.md), [flat receipts](flat-receipts.md) | What do mass cancels, timers and safe repeats cost? |
 | [Gaps](gaps.md), [a client's own books](own-books.md) | How does a client learn all that changed its balances? |
 | [Price protection](price-protection.md) | Where is the collar applied, and which fees are refused? |
 | [Auctions](auctions.md), [the breaker](breaker.md) | How does a shard do a step of a million trades that no request asks for, and know a minute's highest and lowest trade? |

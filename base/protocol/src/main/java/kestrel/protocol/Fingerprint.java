@@ -2,29 +2,24 @@ package kestrel.protocol;
 
 import java.util.function.Predicate;
 
-/** The hash by which funds tells a resend from another request with its id. Receipts store it, so it must never change. */
+/** The hash by which funds tells a resend from another request with its id. Receipts store it, so it changes only with the rules. */
 public final class Fingerprint {
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
 
-    /** For a pair's last 100 listings. It fits beside the longest ladder. */
+    /** For a pair's last 100 listings, or 50 if the request has a label. It fits beside the longest ladder. */
     private static final int MAX_EARLIER_BYTES = 100 * Integer.BYTES;
 
     private Fingerprint() {}
 
     /** Covers what the client chose, apart from {@code validUntil}, which a resend may renew. Funds changes none of it. */
-    public static long of(Request request) {
-        return of(request, true);
-    }
-
-    /** Releases before 0.6.0 left out whether a replace is post-only. */
-    public static long of(Request request, boolean withTifOfReplace) {
+    public static long of(Request request, Rulebook rules) {
         long hash = mix(mix(0, request.action.ordinal()), request.pair);
         hash = mix(mix(mix(hash, request.price), request.quantity), request.target);
         if (request.action == Action.NEW) {
             hash = mix(mix(mix(hash, request.side.ordinal()), request.tif.ordinal()), request.maxSpend);
             hash = mix(mix(hash, request.expiresAt()), request.selfTrade().ordinal());
         }
-        if (request.action == Action.REPLACE && withTifOfReplace) {
+        if (request.action == Action.REPLACE && rules.includes(Rulebook.V0_6_0)) {
             hash = mix(hash, request.tif.ordinal());
         }
         if (request.isStop()) {
@@ -37,10 +32,23 @@ public final class Fingerprint {
             }
         }
         Label label = request.label();
-        for (int i = 0; i < label.length(); i++) {
-            hash = mix(hash, label.bytes()[i]);
+        if (rules.includes(Rulebook.V0_7)) {
+            for (int i = 0; i < label.words(); i++) {
+                hash = mix(hash, label.word(i));
+            }
+        } else {
+            for (int i = 0; i < label.length(); i++) {
+                hash = mix(hash, label.bytes()[i]);
+            }
         }
         return hash;
+    }
+
+    /** Whether a receipt with this half of a fingerprint can be the request's. It does not say under which rules it was made. */
+    public static boolean matches(int half, Request request) {
+        return half == (int) of(request, Rulebook.V0_7)
+                || half == (int) of(request, Rulebook.V0_6_0)
+                || half == (int) of(request, Rulebook.V0_5);
     }
 
     /**
@@ -54,7 +62,10 @@ public final class Fingerprint {
         for (Pair pair : listing.listingsOf(listing.pairs().get(request.pair)).reversed()) {
             copy.copyFrom(request).pair = pair.id();
             if (pair.id() < request.pair && halves.size() < MAX_EARLIER_BYTES && reread.test(copy)) {
-                halves.i32((int) of(copy));
+                halves.i32((int) of(copy, Rulebook.V0_7));
+                if (!copy.label().isEmpty()) {
+                    halves.i32((int) of(copy, Rulebook.V0_6_0));
+                }
             }
         }
         request.withFields(request.fields().with(OrderField.EARLIER_FINGERPRINTS, halves.toArray()));

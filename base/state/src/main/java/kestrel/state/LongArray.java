@@ -35,6 +35,15 @@ public final class LongArray extends Rows {
         setWord(addressToEdit(row) + offset(field), value);
     }
 
+    /** Sets a run of a row's fields to the first so many values. */
+    public void set(int row, int firstField, long[] values, int count) {
+        Invariant.check((firstField | count) >= 0 && count <= width - firstField, "the fields lie within their row");
+        long start = addressToEdit(row) + (long) firstField * Long.BYTES;
+        for (int i = 0; i < count; i++) {
+            setWord(start + (long) i * Long.BYTES, values[i]);
+        }
+    }
+
     /** Adds with an overflow check, and returns the sum. */
     public long add(int row, int field, long delta) {
         return addToWord(addressToEdit(row) + offset(field), delta);

@@ -51,14 +51,6 @@ public final class OrderNotes {
         return note;
     }
 
-    /** A note that has only a label. */
-    public void addLabel(long account, long clientOrderId, OrderNotes from, int note) {
-        int added = notes.insert(account, clientOrderId);
-        for (int field = LABEL; field < FIELDS; field++) {
-            notes.set(added, field, from.notes.get(note, field));
-        }
-    }
-
     public void remove(int note) {
         notes.remove(note);
     }
@@ -88,6 +80,11 @@ public final class OrderNotes {
     /** Without a note, the order has no label and no value. */
     public OrderState describe(int note, long price, long total, long filled) {
         return new OrderState(label(note), price, total, filled, notes.get(note, FILLED_VALUE));
+    }
+
+    /** As {@link Label#word}. */
+    public long labelWord(int note, int index) {
+        return notes.get(note, LABEL + index);
     }
 
     public String label(int note) {

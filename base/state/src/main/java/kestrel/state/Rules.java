@@ -123,11 +123,6 @@ public final class Rules {
         return reach(Rulebook.V0_6_0);
     }
 
-    /** The receipt of a replace covers whether it is post-only. */
-    public boolean tellReplacesByTif() {
-        return reach(Rulebook.V0_6_0);
-    }
-
     /** A shard whose breakers hold very many prices merges trades that are close in time. */
     public boolean boundBreakers() {
         return reach(Rulebook.V0_6_0);
@@ -168,8 +163,8 @@ public final class Rules {
         return reach(Rulebook.V0_7);
     }
 
-    /** The receipt of an order that has ended keeps its label. */
-    public boolean keepLabelsInReceipts() {
+    /** Funds writes each receipt once, in a ring, with an order's label. It finds what a tracked order has by the order's slot. */
+    public boolean keepReceiptsInRing() {
         return reach(Rulebook.V0_7);
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,6 +29,7 @@ import kestrel.funds.orders.Orders;
 import kestrel.funds.orders.Stakes;
 import kestrel.funds.orders.StopPrices;
 import kestrel.funds.orders.TermsIndex;
+import kestrel.funds.orders.TrackedOrders;
 import kestrel.funds.payouts.PayoutState;
 import kestrel.funds.quotes.QuoteState;
 import kestrel.funds.results.Lanes;
@@ -43,7 +45,6 @@ import kestrel.funds.splits.Inheritance;
 import kestrel.funds.splits.StrayOrders;
 import kestrel.funds.transfers.TransferBatches;
 import kestrel.protocol.Action;
-import kestrel.protocol.Label;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Pair;
@@ -74,7 +75,6 @@ import kestrel.state.Deadlines;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
-import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +112,7 @@ public final class FundsState {
     public final TermsIndex terms = new TermsIndex();
     public final QuoteState quotes;
     public final StopPrices stops;
-    public final OrderNotes notes;
+    public final TrackedOrders tracked;
     final PartFills partFills;
     public final Receipts receipts;
     final RecentFills fills;
@@ -136,11 +136,15 @@ public final class FundsState {
 
     /** By shard, its open orders' places and their notes. */
     private final LongArray shardCounts;
-    /** The sum of the shards' places. */
+
+    // Their sums.
     private int places;
+    private int notes;
 
     /** Until its fork, a new partition repeats the log of the one that it is split from, and so acts for that one. */
     private int actsFor;
+
+    private final LongPredicate isOwn = this::owns;
 
     private boolean dividing;
     private boolean paused;
@@ -166,9 +170,9 @@ public final class FundsState {
         phases = new PairPhases(memory.addedIn(Rulebook.V0_6));
         payouts = new PayoutState(memory);
         restrictions = new Restrictions(retiredKeys, clearings, phases, payouts);
-        notes = new OrderNotes(memory);
+        tracked = new TrackedOrders(memory, orders, rules);
         partFills = new PartFills(memory);
-        receipts = new Receipts(memory, balances, rules);
+        receipts = new Receipts(memory, balances, orders, tracked, rules);
         fills = new RecentFills(memory);
         timers = new CancelTimers(memory);
         fences = new Fences(memory.addedIn(Rulebook.V0_3));
@@ -181,8 +185,10 @@ public final class FundsState {
         stops = new StopPrices(memory.addedIn(Rulebook.V0_7), orders);
         callCounts = new CallCounts(memory.addedIn(Rulebook.V0_7));
         shardCounts = memory.newDerivedArray(NOTES + 1);
-        memory.afterUndo(() -> places =
-                IntStream.range(0, listing().shards()).map(this::ordersOn).sum());
+        memory.afterUndo(() -> {
+            places = IntStream.range(0, listing().shards()).map(this::ordersOn).sum();
+            notes = IntStream.range(0, listing().shards()).map(this::notesOn).sum();
+        });
         actsFor = partition;
     }
 
@@ -280,6 +286,11 @@ public final class FundsState {
         return places;
     }
 
+    /** How many open orders are tracked or expire. */
+    public int notes() {
+        return notes;
+    }
+
     /** As {@link #places}, of one shard. Those in flight are included. */
     public int ordersOn(int shard) {
         return (int) shardCounts.get(shard, PLACES);
@@ -310,7 +321,7 @@ public final class FundsState {
     void setVenue(Venue next) {
         boolean isFirst = venue == null;
         if (isFirst) {
-            receipts.file.buildIndex(next.digestOfKeys());
+            receipts.buildIndexes(next.digestOfKeys());
         }
         venue = next;
         restrictions.set(next);
@@ -335,7 +346,7 @@ public final class FundsState {
             for (int order = 1; order < orders.slotLimit(); order++) {
                 if (orders.inUse(order)) {
                     countPlaces(pairOf(order).shard(), orders.places(order));
-                    shardCounts.add(pairOf(order).shard(), NOTES, orders.hasNote(order) ? 1 : 0);
+                    countNotes(pairOf(order).shard(), orders.hasNote(order) ? 1 : 0);
                     shares.recount(order, pairOf(order).shard(), orders.hasNote(order));
                 }
             }
@@ -463,22 +474,19 @@ public final class FundsState {
     }
 
     public OpenOrder describe(int order) {
-        return orders.describe(order, notes, partFills, stops.of(order));
+        return orders.describe(order, tracked, partFills, stops.of(order));
     }
 
-    /** Whether the request's target is an open order whose name only shares its hash with the one that was given. */
-    public boolean isMisnamed(Request request) {
-        if (request.nameCheck() == 0 || !request.once()) {
+    /** Whether the open order that has the id of the request's target has a name that only shares its hash with the one that was given. */
+    public boolean isMisnamed(Request request, int order) {
+        if (order == NONE || request.nameCheck() == 0 || !request.once()) {
             return false;
         }
-        int check = receipts.nameCheckOf(request.account, request.target);
-        if (check != 0) {
-            return check != request.nameCheck();
-        }
+        int check = receipts.nameCheckOf(order);
         // An order of an earlier release has no check, but its label is its first name until it is replaced.
-        int order = orders.find(request.account, request.target);
-        return order != NONE
-                && TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck());
+        return check != 0
+                ? check != request.nameCheck()
+                : TextIds.onlySharesHash(describe(order).state().label(), request.target, request.nameCheck());
     }
 
     /** Whether the order has just had its first fill, of these lots, and may have more. */
@@ -486,10 +494,10 @@ public final class FundsState {
         return orders.filledLots(order) == lots && orders.mayFillMore(order) && rules.keepTotals();
     }
 
-    /** Follows the fill of an order that is tracked, or {@link #beginsToFill}. */
+    /** Follows the fill of an order that is tracked and has no row, or {@link #beginsToFill}. */
     public void noteFill(int order, long timeMicros, long tradeSeq, boolean maker, long price, long lots, long fee) {
-        if (orders.isTracked(order)) {
-            notes.addFill(noteOf(order), price, lots);
+        if (orders.isTracked(order) && !tracked.hasRow(order)) {
+            tracked.addFillToNote(order, price, lots);
         }
         if (beginsToFill(order, lots)) {
             partFills.setFirstTrade(orders.account(order), orders.clientOrderId(order), tradeSeq);
@@ -513,22 +521,16 @@ public final class FundsState {
         }
     }
 
-    public void rename(int order, Label label) {
-        notes.setLabel(noteOf(order), label);
-    }
-
     /** The terms are the shard's, since a replace can end its order before funds hears that it applied. */
     public void finishOrder(int order, Outcome outcome, long price, long total) {
-        int receipt = receipts.find(orders.account(order), orders.clientOrderId(order));
         long filled = orders.filledLots(order);
         receipts.finishOrder(
-                receipt,
-                outcome,
-                price,
-                total,
-                filled,
-                filled == 0 ? stops.of(order) : notes.filledValue(noteOf(order)));
-        receipts.keepLabel(receipt, notes, noteOf(order));
+                order, outcome, price, total, filled, filled == 0 ? stops.of(order) : tracked.filledValue(order));
+    }
+
+    /** Returns how many rows it had. */
+    public int dropReceiptPage() {
+        return receipts.dropOldestPage(isOwn);
     }
 
     /** One side of a trade. In the fee account's partition it also collects that side's fee. */
@@ -538,6 +540,9 @@ public final class FundsState {
         int balance = orders.balance(order);
         long account = orders.account(order);
         orders.fill(order, lots);
+        if (orders.isTracked(order)) {
+            tracked.addFill(order, price, lots);
+        }
         if (orders.mayFillMore(order) && rules.keepTotals()) {
             partFills.addFill(account, orders.clientOrderId(order), orders.filledLots(order) - lots, price, lots);
         }
@@ -587,8 +592,8 @@ public final class FundsState {
         balances.release(balance, released);
         shares.onEnded(order, shard, noted);
         if (noted) {
-            notes.remove(noteOf(order));
-            shardCounts.add(shard, NOTES, -1);
+            tracked.remove(order);
+            countNotes(shard, -1);
             dropExpiry(order);
         }
         if (filled > 0) {
@@ -793,8 +798,8 @@ public final class FundsState {
             receipts.open(request);
         }
         if (order != NONE && orders.hasNote(order)) {
-            notes.add(request);
-            shardCounts.add(pairOf(order).shard(), NOTES, 1);
+            tracked.add(order, request, request.once() ? receipts.fingerprint(request) : 0);
+            countNotes(pairOf(order).shard(), 1);
             if (orders.expires(order)) {
                 expiries.set(request.account, request.clientOrderId, request.expiresAt());
             }
@@ -806,8 +811,9 @@ public final class FundsState {
         places += count;
     }
 
-    private int noteOf(int order) {
-        return notes.find(orders.account(order), orders.clientOrderId(order));
+    private void countNotes(int shard, int count) {
+        shardCounts.add(shard, NOTES, count);
+        notes += count;
     }
 
     private void dropExpiry(int order) {

@@ -37,7 +37,7 @@ public record Limits(
     public static final Limits DEFAULT = new Limits(
             32_000_000, 21_000_000, 105_000_000, 131_000, 1L << 24, 1 << 22, 1 << 20, 1 << 19, 2_000_000_000L);
 
-    /** The tables leave one part in this many of the heap to waiting requests, buffers and the rest of the process. */
+    /** The tables leave one part in this many of the heap to waiting requests, buffers, the few words that orders may have by slot, and the rest of the process. */
     private static final int SPARE_PART = 8;
 
     /** A small heap leaves more than its part, up to half, since the log's cache does not shrink with it. */

@@ -24,14 +24,11 @@ public final class Prefetch {
     private final Lookahead balances;
     private final Lookahead accounts;
     private final Lookahead stakes;
-    private final Lookahead receipts;
     private final Lookahead finishedOrders;
-    private final Lookahead notes;
 
-    // The ids that a leader will look for among the filed receipts.
-    private final long[] onceAccounts = new long[2 * Lookahead.GROUP];
-    private final long[] onceIds = new long[2 * Lookahead.GROUP];
-    private int onceCount;
+    // Whether the group has named requests or tracked orders, and whether it decides requests.
+    private boolean hasNames;
+    private boolean decides;
 
     // The two orders of the latest trade, which the next few changes often name again.
     private int lastFilled;
@@ -46,41 +43,33 @@ public final class Prefetch {
         balances = state.balances.lookahead();
         accounts = state.balances.accountLookahead();
         stakes = state.stakes.lookahead();
-        receipts = state.receipts.lookahead();
         finishedOrders = state.orders.lookahead();
-        notes = state.notes.lookahead();
     }
 
     /** What deciding the request needs. It need not be valid. Returns a number for {@link #likelySubject}. */
     public int decision(Request request) {
-        if (!request.isPlain() && request.once() && onceCount + 1 < onceIds.length) {
-            onceAccounts[onceCount] = request.account;
-            onceIds[onceCount++] = request.clientOrderId;
-            receipts.addKey(request.account, request.clientOrderId);
+        decides = true;
+        newOrders.addKey(request.account, request.clientOrderId);
+        if (request.once()) {
+            receipt(request.account, request.clientOrderId);
             if (request.action == Action.CANCEL) {
-                orders.addKey(request.account, request.target);
+                return order(request.account, request.target);
             } else if (request.action == Action.NEW) {
-                onceAccounts[onceCount] = -request.account;
-                long idOfMiss = RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair));
-                onceIds[onceCount++] = idOfMiss;
-                receipts.addKey(-request.account, idOfMiss);
-                notes.addKey(request.account, request.clientOrderId);
+                receipt(-request.account, RepeatCheck.idOfMiss(request.order(), state.originOf(request.pair)));
+                state.tracked.expectNote(request.account, request.clientOrderId);
             }
         }
-        newOrders.addKey(request.account, request.clientOrderId);
         return subject(request);
     }
 
     /** What accepting the request needs. Returns a number for {@link #likelySubject}. */
     public int acceptance(Request request) {
-        if (!request.isPlain() && request.once()) {
-            receipts.addKey(request.account, request.clientOrderId);
-            if (request.action == Action.NEW) {
-                notes.addKey(request.account, request.clientOrderId);
-            }
-        }
         if (request.action == Action.NEW) {
             newOrders.addKey(request.account, request.clientOrderId);
+        }
+        if (request.once() && (request.action != Action.NEW || !state.rules.keepReceiptsInRing())) {
+            receipt(request.account, request.clientOrderId);
+            state.tracked.expectNote(request.account, request.clientOrderId);
         }
         return subject(request);
     }
@@ -124,17 +113,14 @@ public final class Prefetch {
     }
 
     public void receipt(long account, long clientOrderId) {
-        receipts.addKey(account, clientOrderId);
+        hasNames = true;
+        state.receipts.expect(account, clientOrderId);
     }
 
     /** The receipt and the note of an order that has ended. */
     public void finishedOrder(long account, long clientOrderId) {
-        receipts.addKey(account, clientOrderId);
-        notes.addKey(account, clientOrderId);
-    }
-
-    public void receipt(int slot) {
-        receipts.addSlot(slot);
+        receipt(account, clientOrderId);
+        state.tracked.expectNote(account, clientOrderId);
     }
 
     /** The receipt of an order that the group also names by {@link #order}. */
@@ -176,7 +162,7 @@ public final class Prefetch {
         if (state.stakes.isWorthFetching()) {
             fetchStakes();
         }
-        fetchReceipts();
+        fetchNames();
         lastFilled = NONE;
         filledBefore = NONE;
         newOrders.clear();
@@ -204,20 +190,18 @@ public final class Prefetch {
         stakes.clear();
     }
 
-    private void fetchReceipts() {
+    private void fetchNames() {
         for (int i = 0; i < finishedOrders.slotCount(); i++) {
             int order = finishedOrders.slot(i);
             finishedOrder(state.orders.account(order), state.orders.clientOrderId(order));
         }
-        receipts.fetchBuckets();
-        notes.fetchBuckets();
-        state.receipts.file.prefetch(onceAccounts, onceIds, onceCount);
-        receipts.fetchRecords();
-        notes.fetchRecords();
-        notes.clear();
-        receipts.clear();
+        if (hasNames) {
+            state.receipts.fetch(decides);
+            state.tracked.fetch(orders, !decides);
+        }
         finishedOrders.clear();
-        onceCount = 0;
+        hasNames = false;
+        decides = false;
     }
 
     private int subject(Request request) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import kestrel.funds.retries.ReceiptFile;
+import kestrel.funds.retries.Receipts;
 import kestrel.funds.sessions.Sessions;
 import kestrel.funds.shares.BookRoom;
 import kestrel.protocol.Key;
@@ -116,7 +116,7 @@ class CapacityTest extends Story {
     @ParameterizedTest
     @CsvSource({"25, 600000", "11, 300000"})
     void theApisRatesFitTheShortestWindowOfRequestsMarkedOnce(long heapGib, long perSecond) {
-        assertThat(Limits.DEFAULT.fitting(heapGib * GIB).receiptBytes() * 8 / 9 / ReceiptFile.USUAL_BYTES)
+        assertThat(Limits.DEFAULT.fitting(heapGib * GIB).receiptBytes() * 8 / 9 / Receipts.USUAL_BYTES)
                 .isGreaterThan(perSecond * (Fate.MIN_WINDOW_SECONDS + 2 + 10));
     }
 

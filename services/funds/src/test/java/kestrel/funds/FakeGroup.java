@@ -43,6 +43,9 @@ final class FakeGroup implements LeaderContext {
 
     private record Copy(Memory memory, FundsMachine machine) {}
 
+    /** A test that listens to the follower turns it off, or would hear of each change twice. */
+    boolean undoesEachBatch = true;
+
     boolean standbyAway;
     final BitSet deadShards = new BitSet();
     /** The next entry of each shard's log, and last of the ledger. */
@@ -127,7 +130,7 @@ final class FakeGroup implements LeaderContext {
         List<byte[]> sealed = slices.stream().map(Encoder::toArray).toList();
         Runnable apply = () -> follower.machine.apply(
                 stamp, new Sealed(stamp, sealed.stream().map(Decoder::of).toList(), new Decoder().wrap(body)));
-        if (follower.machine.venue() != null) {
+        if (undoesEachBatch && follower.machine.venue() != null) {
             applyAndUndo(apply, stamp);
         }
         apply.run();

@@ -241,8 +241,8 @@ class ResentTest extends Story {
     @Test
     void aFixMessageFromBeforeAnUpgradeIsNotReceivedAsTheEarlierReleaseMayHavePassedIt() {
         long before = group.micros - 1;
-        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         group.goBackTo(Rulebook.V0_5);
+        answers(buy(1, BTC_USD, 1, 1).with(ONCE));
         failOver();
         skipSeconds(1);
         failOver();
@@ -258,8 +258,8 @@ class ResentTest extends Story {
     void aCopyThatAReleaseWithoutForgottenIdsMayHaveDroppedIsTooOld() {
         long firstSent = group.micros;
         skipSeconds(70);
-        group.machine().state().receipts.date(170);
-        group.follower().state().receipts.date(170);
+        group.machine().state().receipts.earlier.date(170);
+        group.follower().state().receipts.earlier.date(170);
         assertThat(answers(order(1, firstSent), order(1, UNDATED), order(2, group.micros)))
                 .containsExactly("too_old", "too_old", NOT_RECEIVED);
     }

@@ -42,6 +42,7 @@ class RevocationTest extends Story {
 
     @BeforeEach
     void audit() {
+        group.undoesEachBatch = false;
         group.follower().checkRevocations(violations::add);
     }
 

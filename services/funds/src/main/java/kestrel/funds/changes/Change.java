@@ -57,9 +57,9 @@ public enum Change {
     DECIDED(3),
     /** Session, number, how many removals a mass cancel sent. Follows them. */
     MASS_CANCELLED(3),
-    /** Account, client order id, and the five words of a request marked once that was finished as it was answered. */
+    /** Account, client order id, and the five words of a request marked once that was finished as it was answered. Up to release 0.6.0. */
     RECEIPT_KEPT(7),
-    /** Receipt of a cancel or replace, outcome. */
+    /** Receipt of a cancel or replace that was accepted under the rules up to 0.6.0, outcome. */
     REQUEST_FINISHED(2),
     /** Order marked once, outcome, price, total. Precedes its end. */
     ORDER_FINISHED(4),
@@ -67,7 +67,7 @@ public enum Change {
     RECEIPTS_DATED(1),
     /** How many of the oldest. Up to release 0.2.0. */
     RECEIPTS_DROPPED(1),
-    /** Tracked order, time, trade sequence number, whether it was the maker, price, lots, fee. Follows its fill. */
+    /** Order, time, trade sequence number, whether it was the maker, price, lots, fee. Follows its fill. */
     FILL_NOTED(7),
     /** Tracked order, label. */
     RENAMED(0),
@@ -123,7 +123,7 @@ public enum Change {
     CLEARED(1),
     /** Asset, units of room for deposits that another partition has handed over. */
     ROOM_RECEIVED(2),
-    /** Receipt, its request's origin. Follows the change that made the receipt. */
+    /** Receipt, its request's origin. Follows the change that made the receipt. Up to release 0.6.0, like the next. */
     ORIGIN_NOTED(2),
     /** Receipt of an order, the check of its name. Follows its acceptance. */
     NAME_NOTED(2),
@@ -174,7 +174,17 @@ public enum Change {
     /** The serial number of an owed payout, which the transfer lane's slice holds next. */
     REBOOKED(0),
     /** Batch, whose next row is a payout that has been rebooked. */
-    ROW_REBOOKED(1);
+    ROW_REBOOKED(1),
+    /** The origin and the check of the name, in four bytes each, of the request that is accepted next. Shards need neither. */
+    IDENTIFIED(0),
+    /** As {@link #RECEIPT_KEPT}, and then the origin, for the ring of receipts. */
+    RECEIPT_ADDED(8),
+    /** How many words before the ring's end a pending receipt lies, and its outcome. */
+    RECEIPT_FINISHED(2),
+    /** A date, by which all in the ring had been written. */
+    RING_DATED(1),
+    /** The ring's oldest page. */
+    RING_PAGE_DROPPED(0);
 
     /** Of the body, the snapshot and the layout of the tables, which slots depend on. */
     public static final int FORMAT_VERSION = 1;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.protocol.Decoder;
+import kestrel.protocol.LadderChange;
 import kestrel.protocol.Listing;
 import kestrel.protocol.RequestOptions;
 import kestrel.protocol.Venue;
@@ -44,6 +45,13 @@ public final class ChangeText {
                 line.append(" batch=%s hash=%s key=%s".formatted(body.text(), body.text(), body.text()));
             case TAPE_APPENDED -> line.append(" %d bytes=%d".formatted(body.count(), body.blob().length));
             case RENAMED -> line.append(' ').append(body.count()).append(' ').append(RequestOptions.readLabel(body));
+            case IDENTIFIED -> line.append(" origin=%d check=%d".formatted(body.i32(), body.i32()));
+            case LADDER_CHANGED -> {
+                LadderChange ladder = new LadderChange().readResult(body);
+                line.append(" account=%d pair=%d %s".formatted(ladder.account, ladder.pair, Words.of(ladder.cause)));
+            }
+            case PAYOUTS_READ -> line.append(" bytes=").append(body.blob().length);
+            case REBOOKED -> line.append(' ').append(body.varint());
             default -> {
                 for (int i = 0; i < change.numbers; i++) {
                     boolean signed =

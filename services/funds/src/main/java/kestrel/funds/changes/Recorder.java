@@ -4,10 +4,11 @@ import java.util.Arrays;
 import java.util.Objects;
 import kestrel.funds.FundsState;
 import kestrel.funds.Limits;
+import kestrel.funds.legacy.ReceiptTableRecorder;
 import kestrel.funds.orders.OrderFinder;
 import kestrel.funds.retries.Receipt;
+import kestrel.funds.retries.Receipts;
 import kestrel.funds.sessions.Sessions;
-import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import kestrel.protocol.Label;
@@ -37,6 +38,8 @@ import kestrel.state.RecordTable;
 public final class Recorder {
     private static final int NO_RUN = -1;
 
+    public final ReceiptTableRecorder earlierReceipts;
+
     private final FundsState state;
     private final LeaderContext context;
     private final OrderFinder finder;
@@ -62,6 +65,7 @@ public final class Recorder {
         this.state = state;
         this.context = context;
         this.body = context.body();
+        earlierReceipts = new ReceiptTableRecorder(state.receipts, body);
     }
 
     public void onSeal() {
@@ -189,6 +193,10 @@ public final class Recorder {
 
     public void accept(Request request, int subject) {
         int shard = state.pair(request.pair).shard();
+        boolean isIdentified = request.once() && (request.origin() | request.nameCheck()) != 0;
+        if (isIdentified && state.rules.keepReceiptsInRing()) {
+            Change.IDENTIFIED.start(body).i32(request.origin()).i32(request.nameCheck());
+        }
         if (Change.FIRST_SHARD_CODE + shard <= 0xFF) {
             body.u8(Change.FIRST_SHARD_CODE + shard);
         } else {
@@ -196,16 +204,8 @@ public final class Recorder {
         }
         slice(shard).request(request);
         finder.onAdded(state.accept(request, subject));
-        if (hasOrigin(request)) {
-            noteOrigin(
-                    request,
-                    state.receipts.findPending(request.account, request.clientOrderId, Quotes.pairOf(request)));
-        }
-        int nameCheck = request.nameCheck();
-        if (nameCheck != 0 && request.action == Action.NEW && request.once()) {
-            int receipt = state.receipts.find(request.account, request.clientOrderId);
-            Change.NAME_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(nameCheck));
-            state.receipts.noteName(receipt, nameCheck);
+        if (isIdentified && !state.rules.keepReceiptsInRing()) {
+            earlierReceipts.onAccepted(request);
         }
     }
 
@@ -220,27 +220,41 @@ public final class Recorder {
         boolean shares = state.receipts.sharesId(request);
         long account = shares ? -request.account : request.account;
         long id = shares ? state.receipts.sharedId(request) : request.clientOrderId;
-        Change.RECEIPT_KEPT.start(body).varint(account).varint(id).varint(fingerprint);
-        body.varint(kind).varint(request.price).varint(total).varint(request.target);
-        state.receipts.addFinished(account, id, fingerprint, kind, request.price, total, request.target);
-        if (hasOrigin(request)) {
-            noteOrigin(request, state.receipts.find(account, id));
+        if (state.rules.keepReceiptsInRing()) {
+            Change.RECEIPT_ADDED
+                    .start(body)
+                    .varint(account)
+                    .varint(id)
+                    .varint(fingerprint)
+                    .varint(kind);
+            body.varint(request.price)
+                    .varint(total)
+                    .varint(request.target)
+                    .varint(Integer.toUnsignedLong(request.origin()));
+            state.receipts.add(account, id, fingerprint, kind, request.price, total, request.target, request.origin());
+        } else {
+            earlierReceipts.keep(account, id, fingerprint, kind, total, request);
         }
     }
 
-    private static boolean hasOrigin(Request request) {
-        return request.origin() < 0 && request.once();
+    /** For a request marked once that is no order. The pair is {@link Quotes#pairOf}. */
+    public void finishRequest(long account, long clientOrderId, int quotePair, Outcome outcome) {
+        if (quotePair == Request.ALL_PAIRS) {
+            finishReceipt(account, clientOrderId, outcome);
+        } else {
+            Receipt quote = state.receipts.pendingQuote(account, clientOrderId, quotePair);
+            finishReceipt(quote.account, quote.clientOrderId, outcome);
+        }
     }
 
-    private void noteOrigin(Request request, int receipt) {
-        int origin = request.origin();
-        Change.ORIGIN_NOTED.start(body).varint(receipt).varint(Integer.toUnsignedLong(origin));
-        state.receipts.noteOrigin(receipt, origin);
-    }
-
-    public void finishRequest(int receipt, Outcome outcome) {
-        Change.REQUEST_FINISHED.start(body).varint(receipt).code(outcome);
-        state.receipts.finish(receipt, outcome);
+    private void finishReceipt(long account, long id, Outcome outcome) {
+        long distance = state.receipts.distanceOf(account, id);
+        if (distance == Receipts.NOT_IN_RING) {
+            earlierReceipts.finish(account, id, outcome);
+        } else {
+            Change.RECEIPT_FINISHED.start(body).varint(distance).code(outcome);
+            state.receipts.finish(distance, outcome);
+        }
     }
 
     public void finishOrder(int order, Outcome outcome, long price, long total) {
@@ -253,9 +267,9 @@ public final class Recorder {
         state.finishOrder(order, outcome, price, total);
     }
 
-    public void fileReceipts(int count, long seconds) {
-        Change.RECEIPTS_FILED.start(body).varint(count).varint(seconds);
-        state.receipts.fileOldest(count, seconds);
+    public void dateReceipts(long seconds) {
+        Change.RING_DATED.start(body).varint(seconds);
+        state.receipts.date(seconds);
     }
 
     public void countReceipts(long keyTag, long seconds) {
@@ -263,9 +277,10 @@ public final class Recorder {
         state.receipts.shares.addStep(keyTag, seconds);
     }
 
-    public void dropReceiptPage() {
-        Change.RECEIPT_PAGE_DROPPED.start(body);
-        state.receipts.dropOldestPage();
+    /** Returns how many rows it had. */
+    public int dropReceiptPage() {
+        Change.RING_PAGE_DROPPED.start(body);
+        return state.dropReceiptPage();
     }
 
     public void noteSequence(long keyTag, long session, long sequence, long date) {
@@ -309,7 +324,7 @@ public final class Recorder {
     public void rename(int order, Label label) {
         label.write(Change.RENAMED.start(body).varint(order));
         finder.onChanging(order);
-        state.rename(order, label);
+        state.tracked.rename(order, label);
     }
 
     public int startTimer(long keyTag, long name, long account, long timeoutMillis) {

@@ -47,6 +47,11 @@ public final class Replayer {
 
     private @Nullable RevocationCheck revocations;
     private long resultStamp;
+
+    // Of the request that is accepted next.
+    private int nextOrigin;
+    private int nextNameCheck;
+
     private final LadderChange ladderChange = new LadderChange();
 
     // The group. Each change takes its numbers, and an accepted one its request, from the front of what is left.
@@ -101,6 +106,10 @@ public final class Replayer {
     private void read(Change change, Decoder in, Batch batch) {
         switch (change) {
             case ACCEPTED -> readAccepted(batch, in.count());
+            case IDENTIFIED -> {
+                nextOrigin = in.i32();
+                nextNameCheck = in.i32();
+            }
             case CONFIGURED -> {
                 flush();
                 state.configure(readVenue(in));
@@ -150,6 +159,11 @@ public final class Replayer {
         while (slice.next(request) != LaneRecord.REQUEST) {
             Invariant.check(slice.hasNext(), "a batch's slices follow its body");
         }
+        if ((nextOrigin | nextNameCheck) != 0) {
+            request.withOrigin(nextOrigin).withNameCheck(nextNameCheck);
+            nextOrigin = 0;
+            nextNameCheck = 0;
+        }
         changes[changeCount++] = Change.ACCEPTED;
         prefetched[requestAt - 1] = prefetch.acceptance(request);
     }
@@ -190,7 +204,8 @@ public final class Replayer {
         changes[changeCount++] = change;
         switch (change) {
             case ENDED, ENDED_RELEASING, RELEASED, REPLACE_ENDED -> prefetch.order((int) numbers[first]);
-            case REQUEST_FINISHED -> prefetch.receipt((int) numbers[first]);
+            case RECEIPT_ADDED -> prefetch.receipt(numbers[first], numbers[first + 1]);
+            case REQUEST_FINISHED -> state.receipts.earlier.expect((int) numbers[first]);
             case ORDER_FINISHED -> prefetch.finishedOrder((int) numbers[first]);
             case FILLED -> prefetch.filledOrder((int) numbers[first]);
             case POSTED -> prefetch.balance((int) numbers[first + 1]);
@@ -271,17 +286,24 @@ public final class Replayer {
             case DECIDED -> state.decisions.remember(number(), number(), number());
 
             case MASS_CANCELLED -> answerMassCancel(count(), number(), count());
+            case RECEIPT_ADDED ->
+                state.receipts.add(
+                        number(), number(), number(), number(), number(), number(), number(), (int) number());
+            case RECEIPT_FINISHED -> state.receipts.finish(number(), code(OUTCOMES));
+            case RING_DATED -> state.receipts.date(number());
+            case RING_PAGE_DROPPED -> state.dropReceiptPage();
             case RECEIPT_KEPT ->
-                state.receipts.addFinished(number(), number(), number(), number(), number(), number(), number());
-            case NAME_NOTED -> state.receipts.noteName(count(), (int) number());
-            case ORIGIN_NOTED -> state.receipts.noteOrigin(count(), (int) number());
-            case REQUEST_FINISHED -> state.receipts.finish(count(), code(OUTCOMES));
+                state.receipts.earlier.addFinished(
+                        number(), number(), number(), number(), number(), number(), number());
+            case NAME_NOTED -> state.receipts.earlier.noteName(count(), (int) number());
+            case ORIGIN_NOTED -> state.receipts.earlier.noteOrigin(count(), (int) number());
+            case REQUEST_FINISHED -> state.receipts.earlier.finish(count(), code(OUTCOMES));
             case ORDER_FINISHED -> state.finishOrder(count(), code(OUTCOMES), number(), number());
-            case RECEIPTS_FILED -> state.receipts.fileOldest(count(), number());
+            case RECEIPTS_FILED -> state.receipts.fileEarlier(count(), number());
             case RECEIPTS_COUNTED -> state.receipts.shares.addStep(number(), number());
-            case RECEIPT_PAGE_DROPPED -> state.receipts.dropOldestPage();
-            case RECEIPTS_DATED -> state.receipts.date(number());
-            case RECEIPTS_DROPPED -> state.receipts.dropOldest(count());
+            case RECEIPT_PAGE_DROPPED -> state.receipts.earlier.dropOldestPage(state.receipts.forgotten);
+            case RECEIPTS_DATED -> state.receipts.earlier.date(number());
+            case RECEIPTS_DROPPED -> state.receipts.earlier.dropOldest(count());
             case FILL_NOTED -> state.noteFill(count(), number(), number(), number() != 0, number(), number(), number());
             case TIMER_STARTED -> state.timers.start(number(), number(), number(), number());
             case TIMER_ADVANCED -> state.timers.advance(count(), number(), number(), number());
@@ -293,7 +315,7 @@ public final class Replayer {
             case TIMER_STOPPED -> state.timers.stop(count());
             case TAPE_OPENED -> state.sessionStores.open(number(), number(), number());
             case TAPE_APPENDED -> state.sessionStores.append(count(), blob().blob(blob));
-            case RENAMED -> state.rename(count(), label.read(blob()));
+            case RENAMED -> state.tracked.rename(count(), label.read(blob()));
             case TAPE_SEALED -> state.sessionStores.seal(count(), number());
             case TAPE_CLAIMED -> state.sessionStores.setClaim(count(), number());
             case CALL_COUNTED -> state.callCounts.add(number(), number(), number());
@@ -305,7 +327,7 @@ public final class Replayer {
             case BALANCE_CHARGED -> state.balanceShares.chargeBalance(number(), number(), count());
             case ORDER_CHARGED -> state.charge(count(), number());
             case RULES_BEGUN -> state.beginRules(Rulebook.named(number()));
-            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED ->
+            case CONFIGURED, OPERATED, CHUNK_STARTED, LADDER_CHANGED, PAYOUTS_READ, REBOOKED, IDENTIFIED ->
                 throw Invariant.broken(change + " is made as it is read");
         }
     }

@@ -227,7 +227,7 @@ public final class Admission {
             return quotes.decide(from, request, pair, pastBarrier);
         }
         int target = state.subjectOf(request);
-        Reason misfit = state.isMisnamed(request) ? Reason.BAD_ID : misfit(request, target);
+        Reason misfit = isMisnamed(request) ? Reason.BAD_ID : misfit(request, target);
         if (misfit != null) {
             return reject(from, request, misfit);
         }
@@ -249,6 +249,11 @@ public final class Admission {
         return accepted;
     }
 
+    private boolean isMisnamed(Request request) {
+        return request.nameCheck() != 0
+                && state.isMisnamed(request, state.orders.find(request.account, request.target));
+    }
+
     /** Why what a FIX replace says of its order is wrong, or null. */
     @Nullable
     Reason misfit(Request replace, int target) {
@@ -266,23 +271,23 @@ public final class Admission {
     }
 
     private @Nullable Reason whyTooLate(Attachment from, Request request) {
-        long validUntil = request.validUntil();
-        boolean isStale = validUntil != 0 && request.action != Action.CANCEL && context.micros() > validUntil;
+        boolean isStale = isStale(request);
         if (isStale && request.action == Action.QUOTE) {
             Quotes.failIfPlacing(request, Reason.STALE);
         }
         return isStale && request.action != Action.QUOTE ? Reason.STALE : receipts.whyTooLate(from, request);
     }
 
-    /** Whether its options only name it, as those of most requests over FIX, HTTP and WebSocket do, and it is new. */
-    boolean hasPlainEffect(Attachment from, Request request) {
+    /** For a request with options that do more than name it: whether they leave it to be decided as a plain one is. */
+    boolean hasPlainEffect(Request request) {
         return TermsCheck.faultInOptions(request) == null
                 && request.expiresAt() == 0
-                && request.firstSentMicros == 0
-                && receipts.repeat(request) == null
-                && TermsCheck.faultInFields(request, state.rules.active()) == null
-                && whyTooLate(from, request) == null
-                && (request.action == Action.NEW || !state.isMisnamed(request));
+                && !isStale(request)
+                && TermsCheck.faultInFields(request, state.rules.active()) == null;
+    }
+
+    private boolean isStale(Request request) {
+        return request.validUntil() != 0 && request.action != Action.CANCEL && context.micros() > request.validUntil();
     }
 
     /** Gives a cancel or replace the terms that are logged, and returns whether its account has what it must lock. */
@@ -372,9 +377,7 @@ public final class Admission {
         return receipts.hasRoomFor(key, request)
                 && (!isNoted(request)
                         || state.shares.allowsNote(
-                                key.keyTag,
-                                state.notes.size(),
-                                capacity.limits().notedOrders()));
+                                key.keyTag, state.notes(), capacity.limits().notedOrders()));
     }
 
     /** A fill cannot be refused, so the balance that it would open counts now. */
@@ -466,7 +469,7 @@ public final class Admission {
                 || capacity.books().isCounted(pair.shard(), isNoted(order), state)
                 || (isNoted(order)
                         && OrderShares.isCounted(
-                                state.notes.size(), capacity.limits().notedOrders()));
+                                state.notes(), capacity.limits().notedOrders()));
     }
 
     private static boolean isNoted(Request request) {
@@ -519,8 +522,14 @@ public final class Admission {
     }
 
     public Verdict accept(Attachment from, Request request, int subject) {
-        if (!request.isPlain()) {
-            receipts.onAccepted(from, request);
+        boolean needsTarget = request.action == Action.CANCEL && request.once();
+        return accept(from, request, subject, needsTarget ? state.orders.findTarget(request) : subject);
+    }
+
+    /** For a caller that has found the target of a cancel or replace. */
+    Verdict accept(Attachment from, Request request, int subject, int target) {
+        if (request.once()) {
+            receipts.onAccepted(from, request, target);
         }
         request.session = from.shortNumber;
         state.terms.addTo(request);

@@ -66,7 +66,7 @@ public final class FastPath {
                 && !OrderShares.isCounted(
                         state.places() + (long) requests, capacity.limits().openOrders())
                 && !OrderShares.isCounted(
-                        state.notes.size() + (long) requests, capacity.limits().notedOrders())
+                        state.notes() + (long) requests, capacity.limits().notedOrders())
                 && receipts.isAmpleFor(requests)
                 && capacity.books().isAmpleFor(requests, state)
                 && state.balanceShares.isAmple(capacity.limits());
@@ -96,17 +96,35 @@ public final class FastPath {
                     && request.side == Side.BUY
                     && request.tif == TimeInForce.GTC
                     && !request.market
-                    && (request.isPlain() || admission.hasPlainEffect(from, request))
-                    && acceptsWithinRate(from, request, NONE);
+                    && (request.isPlain() || hasPlainEffect(request))
+                    && (request.once()
+                            ? acceptsNamedCancel(from, request, likelySubject)
+                            : acceptsWithinRate(from, request, NONE));
         }
         return request.isPriced()
                 && TermsCheck.faultInTerms(request, pair) == null
-                && (request.isPlain() || admission.hasPlainEffect(from, request))
+                && (request.isPlain() || hasPlainEffect(request))
                 && context.isShardLive(pair.shard())
                 && state.restrictions.against(request, pair, context.micros()) == null
                 && (request.action == Action.NEW
                         ? acceptsOrder(from, request, pair, likelySubject)
                         : acceptsReplace(from, request, pair, likelySubject));
+    }
+
+    private boolean hasPlainEffect(Request request) {
+        return (request.isOnlyNamed() || admission.hasPlainEffect(request)) && receipts.isFirstSending(request);
+    }
+
+    private boolean acceptsNamedCancel(Attachment from, Request cancel, int likelyTarget) {
+        int target = state.orders.findTarget(cancel.account, cancel.target, cancel.pair, likelyTarget);
+        return !isMisnamed(cancel, target) && acceptsWithinRate(from, cancel, NONE, target);
+    }
+
+    /** An order that is no target, as on another pair, may have the id all the same. */
+    private boolean isMisnamed(Request request, int target) {
+        return request.nameCheck() != 0
+                && state.isMisnamed(
+                        request, target != NONE ? target : state.orders.find(request.account, request.target));
     }
 
     private boolean acceptsOrder(Attachment from, Request order, Pair pair, int likelyBalance) {
@@ -123,13 +141,18 @@ public final class FastPath {
     private boolean acceptsReplace(Attachment from, Request replace, Pair pair, int likelyTarget) {
         int target = state.subjectOf(replace, likelyTarget);
         return replace.target > 0
-                && (replace.isPlain() || admission.misfit(replace, target) == null)
+                && (replace.isPlain() || (!isMisnamed(replace, target) && admission.misfit(replace, target) == null))
                 && admission.fundAmendment(replace, pair, target)
                 && (target == NONE || sweeps.reach(replace) == 0)
                 && acceptsWithinRate(from, replace, target);
     }
 
     private boolean acceptsWithinRate(Attachment from, Request request, int subject) {
-        return from.throttle.admits(request) && admission.accept(from, request, subject) == Admission.Verdict.ACCEPTED;
+        return acceptsWithinRate(from, request, subject, subject);
+    }
+
+    private boolean acceptsWithinRate(Attachment from, Request request, int subject, int target) {
+        return from.throttle.admits(request)
+                && admission.accept(from, request, subject, target) == Admission.Verdict.ACCEPTED;
     }
 }

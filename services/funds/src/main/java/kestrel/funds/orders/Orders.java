@@ -14,7 +14,6 @@ import kestrel.state.BookPlaces;
 import kestrel.state.Invariant;
 import kestrel.state.Lookahead;
 import kestrel.state.Memory;
-import kestrel.state.OrderNotes;
 import kestrel.state.PartFills;
 import kestrel.state.RecordTable;
 
@@ -141,6 +140,10 @@ public final class Orders {
         return orders.get(slot, PRICE);
     }
 
+    public long total(int slot) {
+        return orders.get(slot, TOTAL);
+    }
+
     public long openLots(int slot) {
         return orders.get(slot, TOTAL) - orders.get(slot, FILLED);
     }
@@ -162,12 +165,11 @@ public final class Orders {
         return openLots(slot) > 0 || hasReplacesInFlight(slot);
     }
 
-    public OpenOrder describe(int slot, OrderNotes notes, PartFills partFills, long stopPrice) {
-        int note = hasNote(slot) ? notes.find(account(slot), clientOrderId(slot)) : NONE;
+    public OpenOrder describe(int slot, TrackedOrders tracked, PartFills partFills, long stopPrice) {
         long total = orders.get(slot, TOTAL);
         long filled = filledLots(slot);
         OrderState state = isTracked(slot)
-                ? notes.describe(note, price(slot), total, filled)
+                ? new OrderState(tracked.label(slot), price(slot), total, filled, tracked.filledValue(slot))
                 : new OrderState(
                         "", price(slot), total, filled, partFills.value(account(slot), clientOrderId(slot), filled));
         if (stopPrice != 0) {
@@ -175,7 +177,7 @@ public final class Orders {
         }
         long firstTrade = partFills.firstTrade(account(slot), clientOrderId(slot), filled);
         return new OpenOrder(
-                account(slot), clientOrderId(slot), pair(slot), side(slot), state, notes.expiresAt(note), firstTrade);
+                account(slot), clientOrderId(slot), pair(slot), side(slot), state, tracked.expiresAt(slot), firstTrade);
     }
 
     /** Whether it stands in for one of the {@link Ladders}. */

@@ -128,8 +128,7 @@ public final class Feedback {
             case END -> recorder.end(order(), effect.units());
             case TRACKED_END -> endTracked(order(), effect.tail(tail));
             case RECEIPT_END ->
-                recorder.finishRequest(
-                        state.receipts.findPending(effect.account(), effect.id(), effect.subject()), effect.outcome());
+                recorder.finishRequest(effect.account(), effect.id(), effect.subject(), effect.outcome());
             case REPLACE_END -> endReplace(effect.outcome(), effect.units(), effect.tail(tail));
             case VISITS -> sessions.chargeRows((int) effect.id(), (int) effect.units());
             case RESULTS_END -> {
@@ -158,7 +157,7 @@ public final class Feedback {
         long lots = terms.i64();
         seated[effect.seat()] = order;
         recorder.fill(order, price, lots, effect.units());
-        if (state.orders.isTracked(order) || state.beginsToFill(order, lots)) {
+        if ((state.orders.isTracked(order) && !state.tracked.hasRow(order)) || state.beginsToFill(order, lots)) {
             boolean maker = effect.seat() == Effect.MAKER;
             recorder.noteFill(order, Stamp.micros(terms.i64()), terms.i64(), maker, price, lots, effect.units());
         }

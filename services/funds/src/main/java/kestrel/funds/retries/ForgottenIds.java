@@ -70,9 +70,9 @@ public final class ForgottenIds implements Consumer<Receipt> {
         return endDate.get(0) - 1;
     }
 
-    void onPageDropped(long date) {
+    public void onPageDropped(long date) {
         if (rules.traceEveryReceipt()) {
-            endDate.set(0, date + 1);
+            endDate.set(0, Math.max(endDate.get(0), date + 1));
         }
     }
 
@@ -100,7 +100,7 @@ public final class ForgottenIds implements Consumer<Receipt> {
         }
     }
 
-    void flush() {
+    public void flush() {
         lookahead.fetchBuckets();
         lookahead.fetchRecords();
         lookahead.clear();

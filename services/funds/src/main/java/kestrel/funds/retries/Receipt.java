@@ -1,9 +1,9 @@
 package kestrel.funds.retries;
 
 import kestrel.protocol.Action;
-import kestrel.protocol.Decoder;
-import kestrel.protocol.Encoder;
+import kestrel.protocol.Bytes;
 import kestrel.protocol.Fingerprint;
+import kestrel.protocol.Label;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
@@ -17,59 +17,59 @@ public final class Receipt {
     private static final int SIDE_SHIFT = 16;
     private static final int STATE_SHIFT = 8;
 
-    /** In a row, above the action. */
-    private static final int HAS_LABEL = 1 << 7;
-
     private static final long ENDING_MASK = 0xFFFF;
 
-    long account;
-    long clientOrderId;
+    public long account;
+    public long clientOrderId;
 
     /** Half of the request's, which is enough to tell two that share an id apart. */
-    int fingerprint;
+    public int fingerprint;
 
     /** See {@link kestrel.protocol.Request#origin}. */
-    int origin;
+    public int origin;
 
     /** From the high bit: pair (32 bits), action (8), side (8), state (8), and the outcome or reason (8). */
-    long kind;
+    public long kind;
 
-    long price;
-    long total;
+    public long price;
+    public long total;
 
     /** An order's filled lots, or another request's target. */
-    long detail;
+    public long detail;
 
     /** Or the stop price of an order that ended before it entered its book. See {@link OrderState#stored}. */
-    long filledValue;
+    public long filledValue;
 
     /** Of an order that has ended. */
-    String label = "";
+    final long[] label = new long[Label.MAX_WORDS];
 
-    private boolean rowHasLabel;
+    public int labelWords;
 
     /** The ending is an outcome or a reason. */
     public static long kind(Request request, Fate.State state, int ending) {
         int side = request.action == Action.NEW ? request.side.ordinal() : 0;
-        return (long) request.pair << Integer.SIZE
-                | request.action.ordinal() << ACTION_SHIFT
+        return kind(request.pair, request.action.ordinal(), side, state.ordinal(), ending);
+    }
+
+    /** From ordinals. */
+    public static long kind(int pair, int action, int side, int state, int ending) {
+        return (long) pair << Integer.SIZE
+                | action << ACTION_SHIFT
                 | side << SIDE_SHIFT
-                | state.ordinal() << STATE_SHIFT
+                | state << STATE_SHIFT
                 | ending;
     }
 
-    static boolean isPending(long kind) {
+    public static boolean isPending(long kind) {
         return byteOf(kind, STATE_SHIFT) == Fate.State.PENDING.ordinal();
     }
 
-    static long finished(long kind, Outcome outcome) {
+    public static long finished(long kind, Outcome outcome) {
         return (kind & ~ENDING_MASK) | (long) Fate.State.DONE.ordinal() << STATE_SHIFT | outcome.ordinal();
     }
 
-    /** A receipt does not say under which rules it was made. */
     public boolean isOf(Request request) {
-        return fingerprint == (int) Fingerprint.of(request, true)
-                || fingerprint == (int) Fingerprint.of(request, false);
+        return Fingerprint.matches(fingerprint, request);
     }
 
     /** Whether it is of the request as its API has read that on one of the pair's earlier grids. */
@@ -128,44 +128,56 @@ public final class Receipt {
                 pair(),
                 Side.values()[byteOf(kind, SIDE_SHIFT)],
                 action == Action.NEW ? 0 : detail,
-                OrderState.stored(label, price, total, action == Action.NEW ? detail : 0, filledValue));
+                OrderState.stored(labelText(), price, total, action == Action.NEW ? detail : 0, filledValue));
     }
 
-    void write(Encoder out) {
-        out.signed(account).varint(clientOrderId);
-        out.u8((label.isEmpty() ? 0 : HAS_LABEL)
-                | byteOf(kind, ACTION_SHIFT) << 4
-                | byteOf(kind, SIDE_SHIFT) << 3
-                | byteOf(kind, STATE_SHIFT));
-        out.u8(byteOf(kind, 0)).signed(kind >> Integer.SIZE).i32(fingerprint);
-        out.varint(price).varint(total).varint(detail).varint(filledValue);
-        if (!label.isEmpty()) {
-            out.text(label);
+    /** For a request as it is accepted or rejected. */
+    void set(long newAccount, long id, long newFingerprint, long newKind, int newOrigin) {
+        account = newAccount;
+        clientOrderId = id;
+        fingerprint = (int) newFingerprint;
+        kind = newKind;
+        origin = Math.min(0, newOrigin);
+        labelWords = 0;
+    }
+
+    void setTerms(long newPrice, long newTotal, long newDetail, long newFilledValue) {
+        price = newPrice;
+        total = newTotal;
+        detail = newDetail;
+        filledValue = newFilledValue;
+    }
+
+    /** Takes the label's next {@link Label#word}, and returns whether there may be another. */
+    public boolean addToLabel(long word) {
+        label[labelWords] = word;
+        labelWords += word == 0 ? 0 : 1;
+        return word != 0 && labelWords < label.length;
+    }
+
+    private String labelText() {
+        byte[] text = new byte[labelWords * Long.BYTES];
+        int length = 0;
+        for (int i = 0; i < labelWords; i++) {
+            length = Label.putWord(label[i], text, length);
         }
-        if (origin != 0) {
-            out.i32(origin);
-        }
+        return Bytes.getAscii(text, 0, length);
     }
 
-    /** Sets only the account, the id and the action. */
-    void readStart(Decoder in) {
-        account = in.signed();
-        clientOrderId = in.varint();
-        int packed = in.u8();
-        rowHasLabel = (packed & HAS_LABEL) != 0;
-        kind = (long) (packed >> 4 & 7) << ACTION_SHIFT | (packed >> 3 & 1) << SIDE_SHIFT | (packed & 7) << STATE_SHIFT;
+    public int action() {
+        return byteOf(kind, ACTION_SHIFT);
     }
 
-    void readRest(Decoder in) {
-        kind |= in.u8() | in.signed() << Integer.SIZE;
-        fingerprint = in.i32();
-        price = in.varint();
-        total = in.varint();
-        detail = in.varint();
-        filledValue = in.varint();
-        label = rowHasLabel ? in.text() : "";
-        // A row is padded with zeros.
-        origin = in.remaining() < Integer.BYTES ? 0 : in.i32();
+    public int side() {
+        return byteOf(kind, SIDE_SHIFT);
+    }
+
+    public int state() {
+        return byteOf(kind, STATE_SHIFT);
+    }
+
+    public int ending() {
+        return byteOf(kind, 0);
     }
 
     private static int byteOf(long word, int shift) {

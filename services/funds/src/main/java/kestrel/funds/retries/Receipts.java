@@ -1,9 +1,14 @@
 package kestrel.funds.retries;
 
+import static kestrel.funds.retries.RingIndex.NOWHERE;
 import static kestrel.state.RecordTable.NONE;
 
+import java.util.function.LongPredicate;
 import kestrel.funds.balances.Balances;
 import kestrel.funds.legacy.EarlierResendNotes;
+import kestrel.funds.legacy.ReceiptTable;
+import kestrel.funds.orders.Orders;
+import kestrel.funds.orders.TrackedOrders;
 import kestrel.funds.shares.ReceiptShares;
 import kestrel.protocol.Action;
 import kestrel.protocol.Fingerprint;
@@ -15,58 +20,35 @@ import kestrel.protocol.Rulebook;
 import kestrel.protocol.funds.Fate;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
-import kestrel.state.Lookahead;
 import kestrel.state.Memory;
-import kestrel.state.OrderNotes;
-import kestrel.state.RecordTable;
 import kestrel.state.Rules;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests marked once, by account and client order id, and what became of each. A table holds those that are still
- * pending. Finished ones wait there in a queue for a moment, and are then moved to the {@link ReceiptFile}.
+ * The requests marked once, by account and client order id, and what became of each. An open order is its own receipt, in
+ * {@link TrackedOrders}, and goes to the {@link ReceiptRing} as it ends. Any other request goes there as it is decided. What was decided
+ * under the rules up to 0.6.0 is in the {@link ReceiptTable}, until its window has passed.
  */
 public final class Receipts {
-    // As in a {@link Receipt}.
-    private static final int FINGERPRINT = 0;
+    /** The most that one takes. An open order has this much kept for it. */
+    public static final int MAX_BYTES = ReceiptRow.MAX_WORDS * Long.BYTES + RingIndex.BYTES_PER_ENTRY;
 
-    private static final int KIND = 1;
+    /** A row of four words, and its share of the index. */
+    public static final int USUAL_BYTES = 4 * Long.BYTES + RingIndex.BYTES_PER_ENTRY;
 
-    private static final int PRICE = 2;
-    private static final int TOTAL = 3;
-
-    private static final int DETAIL = 4;
-
-    /** While an order is pending, its {@link kestrel.protocol.Request#nameCheck}. */
-    private static final int FILLED_VALUE = 5;
-
-    /**
-     * The next in the queue (low half). The high half is the origin, which is negative. Releases up to 0.2.0 had a date there, and
-     * kept the receipt here.
-     */
-    private static final int QUEUE = 6;
-
-    // The rows of {@link #ends}.
-    private static final int OLDEST = 0;
-    private static final int FIRST_UNDATED = 1;
-    private static final int NEWEST = 2;
-    private static final int LAST_DATE = 3;
+    /** As a {@link #distanceOf}, for a receipt that is not in the ring. */
+    public static final long NOT_IN_RING = 0;
 
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-
-    public static final int BYTES = RecordTable.bytesPerRecord(QUEUE + 1);
+    private static final int CUTOFFS_SWEPT_EACH_SECOND = 1024;
 
     private final Rules rules;
-    private final RecordTable receipts;
-    private final LongArray ends;
+    private final Orders orders;
+    private final TrackedOrders tracked;
+    private final ReceiptRing ring;
+    private final Receipt draft = new Receipt();
 
-    /** Of the finished receipts that wait to be filed. */
-    private final OrderNotes labels;
-
-    private final Lookahead oldest;
-    private final Receipt view = new Receipt();
-
-    public final ReceiptFile file;
+    public final ReceiptTable earlier;
     public final ForgottenIds forgotten;
     public final ResendCutoffs cutoffs;
     public final EarlierResendNotes earlierNotes;
@@ -74,32 +56,72 @@ public final class Receipts {
     /** The number of the latest history that a leader has served, and the time from which it has. */
     private final LongArray served;
 
-    public Receipts(Memory memory, Balances balances, Rules rules) {
+    /** False only if {@link #earlier} is empty, and will stay so. */
+    private boolean mayHaveEarlier = true;
+
+    public Receipts(Memory memory, Balances balances, Orders orders, TrackedOrders tracked, Rules rules) {
         this.rules = rules;
-        receipts = memory.newTable(QUEUE + 1);
-        ends = memory.newArray();
-        oldest = lookahead();
-        file = new ReceiptFile(memory.addedIn(Rulebook.V0_3));
+        this.orders = orders;
+        this.tracked = tracked;
+        earlier = new ReceiptTable(memory);
         forgotten = new ForgottenIds(memory.addedIn(Rulebook.V0_3), balances, rules);
         earlierNotes = new EarlierResendNotes(memory, forgotten);
-        cutoffs = new ResendCutoffs(memory);
+        cutoffs = new ResendCutoffs(memory, rules);
         shares = new ReceiptShares(memory);
         served = memory.addedIn(Rulebook.V0_5).newArray();
-        labels = new OrderNotes(memory.addedIn(Rulebook.V0_7));
+        ring = new ReceiptRing(memory.addedIn(Rulebook.V0_7));
+        memory.afterUndo(() -> mayHaveEarlier = true);
     }
 
-    public Lookahead lookahead() {
-        return new Lookahead(receipts);
+    /** Call it once, before all else or after a load. */
+    public void buildIndexes(long salt) {
+        earlier.buildIndex(salt);
+        ring.buildIndex(salt);
     }
 
     public long bytes() {
-        return (long) receipts.size() * BYTES + file.bytes() + cutoffs.bytes();
+        return (long) tracked.size() * MAX_BYTES
+                + ring.bytes()
+                + (mayHaveEarlier ? earlier.bytes() : 0)
+                + cutoffs.bytes();
+    }
+
+    /** Of the receipts that age. */
+    long agingBytes() {
+        return ring.bytes() + earlier.filedBytes();
+    }
+
+    /** For the next {@link #fetch}: a receipt that will be looked for, or written. */
+    public void expect(long account, long id) {
+        ring.expect(account, id);
+        if (mayHaveEarlier) {
+            earlier.expect(account, id);
+        }
+    }
+
+    /** Pulls what is expected into the processor's cache. */
+    public void fetch(boolean forDecisions) {
+        ring.fetch();
+        if (mayHaveEarlier) {
+            earlier.fetch(forDecisions);
+            mayHaveEarlier = !rules.keepReceiptsInRing() || earlier.bytes() > 0;
+        }
     }
 
     /** Pending or finished. The result is valid until the next call. */
     public @Nullable Receipt lookUp(long account, long clientOrderId) {
-        int receipt = find(account, clientOrderId);
-        return receipt == NONE ? file.find(account, clientOrderId) : view(receipt);
+        int order = account > 0 && tracked.size() > 0 ? orders.find(account, clientOrderId) : NONE;
+        if (order != NONE && orders.isOnce(order) && tracked.hasRow(order)) {
+            draftFor(order, Fate.State.PENDING, 0).setTerms(orders.price(order), orders.total(order), 0, 0);
+            return draft;
+        }
+        Receipt receipt = ring.lookUp(account, clientOrderId);
+        return receipt == null && mayHaveEarlier ? earlier.lookUp(account, clientOrderId) : receipt;
+    }
+
+    /** As whether {@link #lookUp} finds one, for an id that no open order has. */
+    boolean has(long account, long id) {
+        return ring.find(account, id) != NOWHERE || (mayHaveEarlier && earlier.lookUp(account, id) != null);
     }
 
     /** As {@link #lookUp}, for the first quote with that id and {@link OrderField#ID_APART}. */
@@ -157,97 +179,119 @@ public final class Receipts {
         return ((clientOrderId + (pair + 1L) * ODD) & Long.MAX_VALUE) | 1L << (Long.SIZE - 2);
     }
 
-    /** The slot of a pending receipt. The pair is that of a quote, and otherwise {@link Request#ALL_PAIRS}. */
-    public int findPending(long account, long clientOrderId, int quotePair) {
-        if (quotePair == Request.ALL_PAIRS) {
-            return find(account, clientOrderId);
+    /** As {@link #lookUp}, for a quote that its shard has yet to answer. */
+    public Receipt pendingQuote(long account, long clientOrderId, int pair) {
+        Receipt receipt = lookUp(account, clientOrderId);
+        receipt = isPendingQuoteOn(pair, receipt) ? receipt : lookUpApart(account, clientOrderId);
+        receipt = isPendingQuoteOn(pair, receipt) ? receipt : lookUp(-account, idOnPair(clientOrderId, pair));
+        receipt = isPendingQuoteOn(pair, receipt) ? receipt : lookUpPull(account, clientOrderId, pair);
+        if (receipt == null || !isPendingQuoteOn(pair, receipt)) {
+            throw Invariant.broken("a quote marked once has a receipt until it is answered");
         }
-        int receipt = pendingQuote(account, clientOrderId, quotePair);
-        if (receipt == NONE) {
-            receipt = pendingQuote(-account, idOnPair(clientOrderId, Request.ALL_PAIRS), quotePair);
-        }
-        if (receipt == NONE) {
-            receipt = pendingQuote(-account, idOnPair(clientOrderId, quotePair), quotePair);
-        }
-        return receipt != NONE ? receipt : pendingQuote(-account, idOfPull(clientOrderId, quotePair), quotePair);
+        return receipt;
     }
 
-    private int pendingQuote(long account, long id, int pair) {
-        int receipt = find(account, id);
-        return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND)) && isOfQuoteOn(pair, view(receipt))
-                ? receipt
-                : NONE;
+    private static boolean isPendingQuoteOn(int pair, @Nullable Receipt receipt) {
+        return receipt != null && isOfQuoteOn(pair, receipt) && Receipt.isPending(receipt.kind);
     }
 
-    /** The slot of a receipt that has not been filed. */
-    public int find(long account, long clientOrderId) {
-        return receipts.find(account, clientOrderId);
+    /** How a record of the log names a receipt in the ring, or {@link #NOT_IN_RING}. */
+    public long distanceOf(long account, long id) {
+        long place = ring.find(account, id);
+        return place == NOWHERE ? NOT_IN_RING : ring.distanceOf(place);
     }
 
     public long fingerprint(Request request) {
-        return Fingerprint.of(request, rules.tellReplacesByTif());
+        return Fingerprint.of(request, rules.active());
     }
 
+    /** For a request that has been accepted. {@link TrackedOrders} takes an order's. */
     public void open(Request request) {
+        boolean isInRing = rules.keepReceiptsInRing();
+        if (isInRing && request.action == Action.NEW) {
+            return;
+        }
         boolean shares = sharesId(request);
-        add(
-                shares ? -request.account : request.account,
-                shares ? sharedId(request) : request.clientOrderId,
-                fingerprint(request),
-                Receipt.kind(request, Fate.State.PENDING, 0),
-                request.price,
-                request.quantity,
-                request.target);
-    }
-
-    public void addFinished(long account, long id, long fingerprint, long kind, long price, long total, long target) {
-        enqueue(add(account, id, fingerprint, kind, price, total, target));
-    }
-
-    public void noteName(int receipt, int check) {
-        receipts.set(receipt, FILLED_VALUE, check);
-    }
-
-    /** The {@link kestrel.protocol.Request#nameCheck} of an open order, or zero. */
-    public int nameCheckOf(long account, long clientOrderId) {
-        int receipt = find(account, clientOrderId);
-        return receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND))
-                ? (int) receipts.get(receipt, FILLED_VALUE)
-                : 0;
-    }
-
-    public void noteOrigin(int receipt, int origin) {
-        receipts.set(receipt, QUEUE, (long) origin << Integer.SIZE | next(receipt));
-    }
-
-    public void finish(int receipt, Outcome outcome) {
-        Invariant.check(receipt != NONE && Receipt.isPending(receipts.get(receipt, KIND)), "a request finishes once");
-        receipts.set(receipt, KIND, Receipt.finished(receipts.get(receipt, KIND), outcome));
-        enqueue(receipt);
-    }
-
-    public void finishOrder(int receipt, Outcome outcome, long price, long total, long filled, long filledValue) {
-        finish(receipt, outcome);
-        receipts.set(receipt, PRICE, price);
-        receipts.set(receipt, TOTAL, total);
-        receipts.set(receipt, DETAIL, filled);
-        receipts.set(receipt, FILLED_VALUE, filledValue);
-    }
-
-    /** For an order that has just finished. */
-    public void keepLabel(int receipt, OrderNotes open, int note) {
-        if (rules.keepLabelsInReceipts() && !open.label(note).isEmpty()) {
-            labels.addLabel(receipts.keyA(receipt), receipts.keyB(receipt), open, note);
+        long account = shares ? -request.account : request.account;
+        long id = shares ? sharedId(request) : request.clientOrderId;
+        long kind = Receipt.kind(request, Fate.State.PENDING, 0);
+        if (isInRing) {
+            add(
+                    account,
+                    id,
+                    fingerprint(request),
+                    kind,
+                    request.price,
+                    request.quantity,
+                    request.target,
+                    request.origin());
+        } else {
+            earlier.add(account, id, fingerprint(request), kind, request.price, request.quantity, request.target);
         }
     }
 
-    public long lastDate() {
-        return Math.max(ends.get(LAST_DATE), file.lastDate());
+    public void add(
+            long account, long id, long fingerprint, long kind, long price, long total, long target, int origin) {
+        draft.set(account, id, fingerprint, kind, origin);
+        draft.setTerms(price, total, target, 0);
+        ring.add(draft);
     }
 
-    /** Up to when a release that kept no {@link ForgottenIds} may have dropped receipts, or zero. */
-    public long untracedDate() {
-        return ends.get(LAST_DATE);
+    public void finish(long distance, Outcome outcome) {
+        ring.finish(distance, outcome);
+    }
+
+    public void finishOrder(int order, Outcome outcome, long price, long total, long filled, long filledValue) {
+        if (rules.keepReceiptsInRing()) {
+            if (!tracked.hasRow(order)) {
+                Receipt open = earlier.remove(orders.account(order), orders.clientOrderId(order));
+                draft.fingerprint = open.fingerprint;
+                draft.origin = open.origin;
+            }
+            draftFor(order, Fate.State.DONE, outcome.ordinal()).setTerms(price, total, filled, filledValue);
+            ring.add(draft);
+        } else {
+            int receipt = earlier.find(orders.account(order), orders.clientOrderId(order));
+            earlier.finishOrder(receipt, outcome, price, total, filled, filledValue);
+        }
+    }
+
+    /** The {@link Request#nameCheck} of an open order, or zero. */
+    public int nameCheckOf(int order) {
+        return tracked.hasRow(order) || !mayHaveEarlier
+                ? tracked.nameCheck(order)
+                : earlier.nameCheckOf(orders.account(order), orders.clientOrderId(order));
+    }
+
+    long lastDate() {
+        return Math.max(earlier.lastDate(), ring.lastDate());
+    }
+
+    boolean awaitsDate(long seconds) {
+        return ring.hasUndated() && seconds > ring.lastDate();
+    }
+
+    public void date(long seconds) {
+        ring.date(seconds);
+        cutoffs.forgetOld(CUTOFFS_SWEPT_EACH_SECOND, seconds);
+    }
+
+    boolean startsBefore(long date) {
+        return ring.startsBefore(date);
+    }
+
+    /** Returns how many rows it had. */
+    public int dropOldestPage(LongPredicate isOwnAccount) {
+        forgotten.onPageDropped(ring.firstDate());
+        int rows = ring.dropOldestPage(forgotten, isOwnAccount);
+        forgotten.flush();
+        return rows;
+    }
+
+    public void fileEarlier(int count, long date) {
+        earlier.fileOldest(count, date);
+        // Each of its rows came with a receipt, so this keeps up.
+        cutoffs.forgetOld(2 * count, date);
     }
 
     public long servedHistory() {
@@ -263,107 +307,12 @@ public final class Receipts {
         served.set(1, micros);
     }
 
-    /** How many wait to be filed, up to a limit. */
-    public int countFinished(int limit) {
-        int count = 0;
-        for (int receipt = (int) ends.get(OLDEST); count < limit && receipt != NONE; receipt = next(receipt)) {
-            count++;
-        }
-        return count;
-    }
-
-    public void fileOldest(int count, long date) {
-        for (int left = count; left > 0; left -= Lookahead.GROUP) {
-            int group = Math.min(left, Lookahead.GROUP);
-            for (int i = 0, receipt = (int) ends.get(OLDEST); i < group; i++, receipt = next(receipt)) {
-                oldest.addSlot(receipt);
-                file.add(view(receipt), date);
-            }
-            oldest.fetchForRemoval(group);
-            oldest.clear();
-            dropOldest(group);
-        }
-        file.finishAdding();
-        // Each of its rows came with a receipt, so this keeps up.
-        cutoffs.forgetOld(2 * count, date);
-        // Nothing is dated in the table any more.
-        ends.set(FIRST_UNDATED, NONE);
-    }
-
-    public void dropOldestPage() {
-        forgotten.onPageDropped(file.firstDate());
-        file.dropOldestPage(forgotten);
-        forgotten.flush();
-    }
-
-    /** Only the logs of releases up to 0.2.0 call for it. */
-    public void date(long seconds) {
-        ends.set(LAST_DATE, seconds);
-        for (int receipt = (int) ends.get(FIRST_UNDATED); receipt != NONE; receipt = next(receipt)) {
-            receipts.set(receipt, QUEUE, seconds << Integer.SIZE | next(receipt));
-        }
-        ends.set(FIRST_UNDATED, NONE);
-    }
-
-    public void dropOldest(int count) {
-        for (int i = 0; i < count; i++) {
-            int receipt = (int) ends.get(OLDEST);
-            ends.set(OLDEST, next(receipt));
-            int label = labelOf(receipt);
-            if (label != NONE) {
-                labels.remove(label);
-            }
-            receipts.remove(receipt);
-        }
-    }
-
-    private int add(long account, long id, long fingerprint, long kind, long price, long total, long target) {
-        int receipt = receipts.insert(account, id);
-        receipts.set(receipt, FINGERPRINT, fingerprint);
-        receipts.set(receipt, KIND, kind);
-        receipts.set(receipt, PRICE, price);
-        receipts.set(receipt, TOTAL, total);
-        receipts.set(receipt, DETAIL, target);
-        return receipt;
-    }
-
-    private void enqueue(int receipt) {
-        if (ends.get(OLDEST) == NONE) {
-            ends.set(OLDEST, receipt);
-        } else {
-            int newest = (int) ends.get(NEWEST);
-            receipts.set(newest, QUEUE, receipts.get(newest, QUEUE) | receipt);
-        }
-        ends.set(NEWEST, receipt);
-        if (ends.get(FIRST_UNDATED) == NONE) {
-            ends.set(FIRST_UNDATED, receipt);
-        }
-    }
-
-    private int next(int receipt) {
-        return (int) receipts.get(receipt, QUEUE);
-    }
-
-    private int originOf(int receipt) {
-        return Math.min(0, (int) (receipts.get(receipt, QUEUE) >> Integer.SIZE));
-    }
-
-    private int labelOf(int receipt) {
-        return labels.size() == 0 ? NONE : labels.find(receipts.keyA(receipt), receipts.keyB(receipt));
-    }
-
-    private Receipt view(int receipt) {
-        view.account = receipts.keyA(receipt);
-        view.clientOrderId = receipts.keyB(receipt);
-        view.fingerprint = (int) receipts.get(receipt, FINGERPRINT);
-        view.origin = originOf(receipt);
-        int label = labelOf(receipt);
-        view.label = label == NONE ? "" : labels.label(label);
-        view.kind = receipts.get(receipt, KIND);
-        view.price = receipts.get(receipt, PRICE);
-        view.total = receipts.get(receipt, TOTAL);
-        view.detail = receipts.get(receipt, DETAIL);
-        view.filledValue = Receipt.isPending(view.kind) ? 0 : receipts.get(receipt, FILLED_VALUE);
-        return view;
+    private Receipt draftFor(int order, Fate.State state, int ending) {
+        draft.account = orders.account(order);
+        draft.clientOrderId = orders.clientOrderId(order);
+        draft.kind = Receipt.kind(
+                orders.pair(order), Action.NEW.ordinal(), orders.side(order).ordinal(), state.ordinal(), ending);
+        tracked.identify(order, draft);
+        return draft;
     }
 }

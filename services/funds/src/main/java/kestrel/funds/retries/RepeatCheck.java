@@ -30,14 +30,10 @@ public final class RepeatCheck {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-    /** So short that receipts are filed while they are still in the processor's cache, and no turn has many. */
-    private static final long FILING_NANOS = 1_000_000;
+    private static final long TURN_NANOS = 1_000_000;
 
-    /** On top of twice what was issued since the last filing, so that it gains ground however long the turns are. */
-    private static final int FILED_PER_TURN = 512;
-
-    /** Fewer than any full page holds, so that dropping keeps up with filing. */
-    private static final int RECEIPTS_PER_PAGE = 24;
+    /** On top of twice what was issued since the last turn, so that dropping gains ground however long the turns are. */
+    private static final int DROPPED_PER_TURN = 512;
 
     /** The long window gets one part in this many of the room, so the rest takes memory only at a rate that needs it. */
     private static final int LONG_WINDOW_PART = 8;
@@ -86,6 +82,18 @@ public final class RepeatCheck {
         // The fate of this id is the other request's, so a copy of one that was a duplicate must not be sent to look
         // there.
         return isCopy(request, receipt) && !receipt.isOfDuplicate() ? Reason.REPEATED : Reason.DUPLICATE_ID;
+    }
+
+    /**
+     * Whether neither {@link #repeat} nor {@link #whyTooLate} has anything against an order, cancel or replace whose id no open order has.
+     * On any doubt it is false.
+     */
+    public boolean isFirstSending(Request request) {
+        return !request.once()
+                || (!request.resent
+                        && request.firstSentMicros == 0
+                        && !receipts.has(request.account, request.clientOrderId)
+                        && (request.action != Action.NEW || !wasMissed(request)));
     }
 
     /** Settles whether a FIX quote that is no {@link #repeat} gets a receipt, and where. */
@@ -186,7 +194,7 @@ public final class RepeatCheck {
                         && receipts.forgotten.lastDate() >= 0
                         && !state.quotes.isNewest(resent))
                 || (dated && earliestDate <= receipts.forgotten.lastDate())
-                || earliestDate < receipts.untracedDate();
+                || earliestDate < receipts.earlier.untracedDate();
     }
 
     /** The history before may have gone on after the restore, until its cluster was stopped to make way for this one. */
@@ -254,8 +262,8 @@ public final class RepeatCheck {
         }
     }
 
-    /** For a request that is accepted, before it is. */
-    public void onAccepted(Attachment from, Request request) {
+    /** For a request that is accepted, before it is. The target is that of {@link kestrel.funds.orders.Orders#findTarget}, if it has one. */
+    public void onAccepted(Attachment from, Request request, int target) {
         if (!request.once()) {
             return;
         }
@@ -266,7 +274,7 @@ public final class RepeatCheck {
         // A target that funds does not know may be on its way.
         if (request.action != Action.NEW
                 && !request.isOfLadder()
-                && state.orders.findTarget(request) == RecordTable.NONE
+                && target == RecordTable.NONE
                 && receipts.lookUp(request.account, request.target) == null
                 && !wasMissed(request)) {
             miss.cancel(
@@ -286,7 +294,7 @@ public final class RepeatCheck {
 
     /** Whether a cancel or replace has missed the request's order. That ages like a receipt, of an account that nobody can name. */
     private boolean wasMissed(Request request) {
-        return receipts.lookUp(-request.account, idOfMiss(request.order(), state.originOf(request.pair))) != null;
+        return receipts.has(-request.account, idOfMiss(request.order(), state.originOf(request.pair)));
     }
 
     /** A cancel or replace reaches only its own pair. */
@@ -296,7 +304,7 @@ public final class RepeatCheck {
 
     /** Whether every key has room for so many more requests, even if each leaves three rows. */
     public boolean isAmpleFor(int requests) {
-        return 2 * (receipts.bytes() + 3L * Receipts.BYTES * requests)
+        return 2 * (receipts.bytes() + 3L * Receipts.MAX_BYTES * requests)
                 < capacity.limits().receiptBytes();
     }
 
@@ -309,7 +317,7 @@ public final class RepeatCheck {
             return true;
         }
         long held = receipts.shares.countAt(key.keyTag, seconds) + key.uncountedReceipts;
-        return held * ReceiptFile.USUAL_BYTES < SHARE_OF_FREE * freeBytes;
+        return held * Receipts.USUAL_BYTES < SHARE_OF_FREE * freeBytes;
     }
 
     /** Returns the reason to answer with. A rejection that cannot be remembered becomes a refusal. */
@@ -342,24 +350,22 @@ public final class RepeatCheck {
         if (state.venue() != null && receipts.servedHistory() != state.listing().history()) {
             recorder.serveHistory(state.listing().history(), context.micros());
         }
-        int most = FILED_PER_TURN + 2 * issued;
+        if (receipts.awaitsDate(seconds)) {
+            recorder.dateReceipts(seconds);
+        }
+        boolean more = recorder.earlierReceipts.work(issued, seconds, oldestKeptDate());
+        for (int left = DROPPED_PER_TURN + 2 * issued; left > 0 && receipts.startsBefore(oldestKeptDate()); ) {
+            left -= recorder.dropReceiptPage();
+        }
         issued = 0;
-        int finished = receipts.countFinished(most);
-        if (finished > 0) {
-            recorder.fileReceipts(finished, seconds);
-        }
-        for (int left = most / RECEIPTS_PER_PAGE; left > 0 && isOldestPageDue(); left--) {
-            recorder.dropReceiptPage();
-        }
-
-        boolean more = finished == most || isOldestPageDue();
-        dueNanos = more ? nowNanos : nowNanos + FILING_NANOS;
+        more |= receipts.startsBefore(oldestKeptDate());
+        dueNanos = more ? nowNanos : nowNanos + TURN_NANOS;
         return more;
     }
 
-    private boolean isOldestPageDue() {
-        boolean tight = receipts.file.bytes() > capacity.limits().receiptBytes() / LONG_WINDOW_PART;
-        return receipts.file.startsBefore(seconds - (tight ? Fate.MIN_WINDOW_SECONDS : Fate.MAX_WINDOW_SECONDS));
+    private long oldestKeptDate() {
+        boolean tight = receipts.agingBytes() > capacity.limits().receiptBytes() / LONG_WINDOW_PART;
+        return seconds - (tight ? Fate.MIN_WINDOW_SECONDS : Fate.MAX_WINDOW_SECONDS);
     }
 
     private void keep(Throttle key, Request request, long kind, long total) {

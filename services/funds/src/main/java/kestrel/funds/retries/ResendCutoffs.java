@@ -8,6 +8,7 @@ import kestrel.protocol.funds.Fate;
 import kestrel.state.LongArray;
 import kestrel.state.Memory;
 import kestrel.state.RecordTable;
+import kestrel.state.Rules;
 
 /**
  * Says when a FIX message has missed its turn: its session has had a later replace or mass cancel accepted, or another session has
@@ -39,7 +40,10 @@ public final class ResendCutoffs {
     /** For each table, the last slot that was looked at. */
     private final LongArray swept;
 
-    ResendCutoffs(Memory memory) {
+    private final Rules rules;
+
+    ResendCutoffs(Memory memory, Rules rules) {
+        this.rules = rules;
         sessions = memory.addedIn(Rulebook.V0_6).newTable(SEQUENCE + 1);
         massCancels = memory.addedIn(Rulebook.V0_6).newTable(OTHERS_MICROS + 1);
         swept = memory.addedIn(Rulebook.V0_6).newArray();
@@ -63,9 +67,11 @@ public final class ResendCutoffs {
 
     public void noteSequence(long keyTag, long session, long sequence, long date) {
         if (!hasPassed(keyTag, session, sequence)) {
+            int sizeBefore = sessions.size();
             int row = sessions.findOrInsert(session, keyTag);
             sessions.set(row, SEQUENCE, sequence);
             sessions.set(row, DATE, date);
+            keepUpWith(sessions.size() - sizeBefore, date);
         }
     }
 
@@ -77,6 +83,13 @@ public final class ResendCutoffs {
         }
         massCancels.set(row, MICROS, Math.max(micros, massCancels.get(row, MICROS)));
         massCancels.set(row, DATE, date);
+        keepUpWith(1, date);
+    }
+
+    private void keepUpWith(int newRows, long date) {
+        if (newRows > 0 && rules.keepReceiptsInRing()) {
+            forgetOld(2 * newRows, date);
+        }
     }
 
     /** Looks at the next so many rows of each table. */

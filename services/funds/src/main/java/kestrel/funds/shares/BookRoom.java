@@ -150,7 +150,7 @@ public final class BookRoom {
     /** Whether so many more orders would all be allowed on any shard, and none be charged to its key. */
     public boolean isAmpleFor(int orders, FundsState state) {
         return !OrderShares.isCounted(
-                bytes(state.places() + orders + 1L, state.notes.size() + orders + 1L), leastUnusedBytes);
+                bytes(state.places() + orders + 1L, state.notes() + orders + 1L), leastUnusedBytes);
     }
 
     private Stream<Part> holdersOf(int shard) {

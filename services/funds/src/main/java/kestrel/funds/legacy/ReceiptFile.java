@@ -1,11 +1,11 @@
-package kestrel.funds.retries;
+package kestrel.funds.legacy;
 
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import kestrel.funds.retries.Receipt;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
-import kestrel.protocol.RequestOptions;
 import kestrel.state.Invariant;
 import kestrel.state.LongArray;
 import kestrel.state.Lookahead;
@@ -14,18 +14,15 @@ import kestrel.state.UndoLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The finished receipts, packed in the order in which they finished. They never change and leave oldest first, so they are
+ * The finished receipts of the {@link ReceiptTable}, packed in the order in which they finished. They never change and leave oldest first, so they are
  * written in sequence and dropped by the page. A page has one date. A <em>place</em> counts words from the first page ever.
  *
  * <p>A row is its length in words, in one byte, then the {@link Receipt}, then zeros to the end of a word.
  */
-public final class ReceiptFile {
-    /** A row of four words, and its share of the index. */
-    public static final int USUAL_BYTES = 4 * Long.BYTES + ReceiptIndex.BYTES_PER_ENTRY;
-
+final class ReceiptFile {
     private static final int PAGE_WORDS = 256;
     private static final int MAX_PAGES = 1 << 21;
-    private static final int MAX_ROW_BYTES = 96 + RequestOptions.MAX_LABEL_CHARS;
+    private static final int MAX_ROW_BYTES = 96;
     private static final long ODD_A = 0x9E37_79B9_7F4A_7C15L;
     private static final long ODD_B = 0xD6E8_FEB8_6659_FD93L;
 
@@ -73,7 +70,7 @@ public final class ReceiptFile {
     }
 
     /** Call it before all else, and after a load. The salt is a secret, so that clients cannot pick ids that collide. */
-    public void buildIndex(long newSalt) {
+    void buildIndex(long newSalt) {
         salt = newSalt;
         index = new ReceiptIndex(counters.get(RECEIPTS));
         index.startAt(counters.get(FIRST_PAGE) * PAGE_WORDS);
@@ -85,7 +82,7 @@ public final class ReceiptFile {
         finishAdding();
     }
 
-    public long bytes() {
+    long bytes() {
         return counters.get(WORDS) * Long.BYTES + counters.get(RECEIPTS) * ReceiptIndex.BYTES_PER_ENTRY;
     }
 
@@ -101,12 +98,12 @@ public final class ReceiptFile {
         if (!index.anyMatch(hash(account, clientOrderId), isWanted)) {
             return null;
         }
-        found.readRest(in);
+        readRest();
         return found;
     }
 
     /** Pulls what finding these keys will read into the processor's cache, so that the misses overlap. */
-    public void prefetch(long[] accounts, long[] ids, int count) {
+    void prefetch(long[] accounts, long[] ids, int count) {
         long loaded = 0;
         for (int i = 0; i < count; i++) {
             loaded += index.touch(hash(accounts[i], ids[i]));
@@ -116,7 +113,7 @@ public final class ReceiptFile {
 
     /** It can be found after {@link #finishAdding}. */
     void add(Receipt receipt, long date) {
-        receipt.write(out.clear().u8(0));
+        write(receipt, out.clear().u8(0));
         int words = Math.ceilDiv(out.size(), Long.BYTES);
         out.i64(0).array()[0] = (byte) words;
         long place = counters.get(END_PLACE);
@@ -147,7 +144,7 @@ public final class ReceiptFile {
         unindexed = 0;
     }
 
-    public boolean startsBefore(long date) {
+    boolean startsBefore(long date) {
         return counters.get(FIRST_PAGE) < counters.get(END_PAGE) && firstDate() < date;
     }
 
@@ -155,7 +152,7 @@ public final class ReceiptFile {
         return pages.get(ringRow(counters.get(FIRST_PAGE))) >>> Integer.SIZE;
     }
 
-    /** Shows each of its receipts, with only what {@link Receipt#readStart} sets. */
+    /** Shows each of its receipts, with only the account, the id, the action, the side and the state. */
     void dropOldestPage(Consumer<Receipt> dropped) {
         long page = counters.get(FIRST_PAGE);
         Invariant.check(page < counters.get(END_PAGE), "a page of receipts is dropped once");
@@ -230,9 +227,34 @@ public final class ReceiptFile {
             Bytes.putLong(row, i * Long.BYTES, frames.get(frame, at + i));
         }
         if (words > 0) {
-            found.readStart(in.wrap(row, 1, words * Long.BYTES - 1));
+            in.wrap(row, 1, words * Long.BYTES - 1);
+            found.account = in.signed();
+            found.clientOrderId = in.varint();
+            int packed = in.u8();
+            found.kind = Receipt.kind(0, packed >> 4 & 7, packed >> 3 & 1, packed & 7, 0);
         }
         return words;
+    }
+
+    private void readRest() {
+        found.kind |= in.u8() | in.signed() << Integer.SIZE;
+        found.fingerprint = in.i32();
+        found.price = in.varint();
+        found.total = in.varint();
+        found.detail = in.varint();
+        found.filledValue = in.varint();
+        // A row is padded with zeros.
+        found.origin = in.remaining() < Integer.BYTES ? 0 : in.i32();
+    }
+
+    private static void write(Receipt receipt, Encoder out) {
+        out.signed(receipt.account).varint(receipt.clientOrderId);
+        out.u8(receipt.action() << 4 | receipt.side() << 3 | receipt.state());
+        out.u8(receipt.ending()).signed(receipt.pair()).i32(receipt.fingerprint);
+        out.varint(receipt.price).varint(receipt.total).varint(receipt.detail).varint(receipt.filledValue);
+        if (receipt.origin != 0) {
+            out.i32(receipt.origin);
+        }
     }
 
     private int frameOf(long page) {

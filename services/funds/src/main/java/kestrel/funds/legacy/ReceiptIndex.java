@@ -1,4 +1,4 @@
-package kestrel.funds.retries;
+package kestrel.funds.legacy;
 
 import java.util.Arrays;
 import java.util.function.LongPredicate;

@@ -1,4 +1,4 @@
-package kestrel.funds.retries;
+package kestrel.funds.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import kestrel.funds.retries.Receipt;
 import kestrel.protocol.Action;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Request;

@@ -7,7 +7,6 @@ A fault test may be replaced only by one as strict, and someone other than its a
 
 | Check | What it no longer sees | Why |
 |---|---|---|
-| `MarkKeeper` | It has no test of its own | Its tests went with the notices. It serves only venues that have yet to finalize |
 | `Statements`, in `sim --upgrade-from` only | A listed fill that lacks its uncross mark | Gateways of 0.6.0 cannot give it |
 
 ## Replaced
@@ -15,6 +14,9 @@ A fault test may be replaced only by one as strict, and someone other than its a
 | Test | Change |
 |---|---|
 | `OldClusterTest`, `PredecessorsTest`, `WatchMarkTest`, three cases of `StandbyTest` | `PayoutTest`, `PayoutLogTest` and `RivalsTest` cover the [payout log](payout-log.md). A restore beside a promoted standby used to be declined; now it claims the witness, and that site must halt and pay nothing |
+| `StandbyTest`, `RunbookTest`, `BucketArchiveTest`, `ReleasedFoldersTest` | Split into shorter classes, with the same cases |
+| `SitesViewTest` | A standby is ready on the word of two members, where one was enough. Not yet reviewed |
+| `RivalsTest` | The rivals are restored from the first venue's logs at two moments, where they began from its first entry, and single members lose the witness too. The one with the later backup may be declined as contradicted, which the old story could not reach. Not yet reviewed |
 | `LineageTest`, `BadInputTest` | The venues share a witness. Each earlier one must halt and refuse a withdrawal as `superseded`, where it had to stay down. A page of a later history gets that refusal too, and not 410. Not yet reviewed |
 | `StandbyFitnessTest` | A new standby must be known to the witness, where it was the archive. The member with too little memory is the last partition's, since the order log's hold no accounts |
 | `AbsentPartitionReadTest` | Folded into `AbsentPartitionTest`. Behind the order log its cuts held nothing up, so they now cut the order log |

@@ -8,4 +8,4 @@
 
 **Fix.** The file of secrets has one for signing, which a standby inherits.
 
-**Test.** `StandbyTest` uses a cursor of the first site after two switches.
+**Test.** `StandbySwitchTest` uses a cursor of the first site after two switches.

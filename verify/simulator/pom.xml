@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>exchange.kestrel</groupId>
+      <artifactId>kestrel-operations</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>exchange.kestrel</groupId>
       <artifactId>kestrel-witness</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import kestrel.platform.Agent;
 import kestrel.protocol.Request;
@@ -173,6 +174,21 @@ public final class BlockingClient implements AutoCloseable {
     /** {@code rows} runs on the client's thread. */
     public void listOrders(Consumer<OpenOrder> rows) {
         await(client -> client.listOrders(rows));
+    }
+
+    /** See {@link Client#listBalances(IntPredicate, Consumer)}. */
+    public void listBalances(IntPredicate partitions, Consumer<Balance> rows) {
+        await(client -> client.listBalances(partitions, rows));
+    }
+
+    /** See {@link Client#listOrders(IntPredicate, Consumer)}. */
+    public void listOrders(IntPredicate partitions, Consumer<OpenOrder> rows) {
+        await(client -> client.listOrders(partitions, rows));
+    }
+
+    /** See {@link Client#absentPartitions}. */
+    public List<Integer> absentPartitions() {
+        return await(Client::absentPartitions);
     }
 
     public Map<Integer, Long> pauses() {

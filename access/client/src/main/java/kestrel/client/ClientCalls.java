@@ -100,17 +100,33 @@ public abstract sealed class ClientCalls permits Client {
 
     /** All the key's balances, read a page at a time. Each partition lists its own part of the fee account. */
     public CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
-        return query(queries -> queries.listBalances(rows));
+        return listBalances(_ -> true, rows);
+    }
+
+    /** The same from some of the funds partitions. */
+    public CompletableFuture<Void> listBalances(IntPredicate partitions, Consumer<Balance> rows) {
+        return query(queries -> queries.listBalances(partitions, rows));
+    }
+
+    /** The funds partitions that are away, and that a listing of all accounts would wait for. It takes half a second if there are any. */
+    public CompletableFuture<List<Integer>> absentPartitions() {
+        return query(Queries::absentPartitions);
     }
 
     /** All the key's resting orders, read a page at a time. */
     public CompletableFuture<Void> listOrders(Consumer<OpenOrder> rows) {
-        return query(queries -> queries.listOrderPages(page -> page.rows().forEach(rows)));
+        return listOrders(_ -> true, rows);
     }
 
-    /** For the venue's own APIs: the same, with the cursor at which each page is true. A page's rows have no order. */
+    /** The same from some of the funds partitions. */
+    public CompletableFuture<Void> listOrders(IntPredicate partitions, Consumer<OpenOrder> rows) {
+        return query(queries ->
+                queries.listOrderPages(partitions, page -> page.rows().forEach(rows)));
+    }
+
+    /** For the venue's own APIs: the key's resting orders, with the cursor at which each page is true. A page's rows have no order. */
     public CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
-        return query(queries -> queries.listOrderPages(pages));
+        return query(queries -> queries.listOrderPages(_ -> true, pages));
     }
 
     /**

@@ -119,24 +119,37 @@ final class Queries {
                 AccountReply.ClosedOrders.class);
     }
 
-    CompletableFuture<Void> listBalances(Consumer<Balance> rows) {
+    /** The partitions that have not answered within a failover's time, while the gateway lacks one. */
+    CompletableFuture<List<Integer>> absentPartitions() {
+        List<CompletableFuture<Boolean>> answers = IntStream.range(0, partitions())
+                .mapToObj(partition ->
+                        calls.makeUnlessAway(partition, idleQuestion(partition)).exceptionally(_ -> true))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> IntStream.range(0, answers.size())
+                        .filter(partition -> !answers.get(partition).join())
+                        .boxed()
+                        .toList());
+    }
+
+    CompletableFuture<Void> listBalances(IntPredicate partitions, Consumer<Balance> rows) {
         return list(
+                partitions,
                 rows,
                 (partition, cursor) -> calls.make(
                                 partition, id -> new Call.ListBalances(id, cursor), Reply.Balances.class)
                         .thenApply(page -> new Page<>(page.rows(), page.nextCursor())));
     }
 
-    CompletableFuture<Void> listOrderPages(Consumer<AccountOrders> pages) {
-        return list(pages, this::orderPage);
+    CompletableFuture<Void> listOrderPages(IntPredicate partitions, Consumer<AccountOrders> pages) {
+        return list(partitions, pages, this::orderPage);
     }
 
     CompletableFuture<Void> listOrderPagesAtOnce(Accounts wanted, Consumer<AccountOrders> pages) {
         return list(
+                partition -> wanted.mayBeIn(partition, listing.get()),
                 pages,
-                (partition, cursor) -> wanted.mayBeIn(partition, listing.get())
-                        ? orderPage(partition, cursor == 0 ? Call.ListOrders.AT_ONCE : cursor)
-                        : CompletableFuture.completedFuture(new Page<>(List.of(), 0)));
+                (partition, cursor) -> orderPage(partition, cursor == 0 ? Call.ListOrders.AT_ONCE : cursor));
     }
 
     private CompletableFuture<Page<AccountOrders>> orderPage(int partition, int cursor) {
@@ -262,13 +275,17 @@ final class Queries {
                 .orElseThrow();
     }
 
-    /** By a question that waits for nothing. Being told no is an answer too. */
-    private CompletableFuture<Void> roundTripTo(int partition) {
+    /** A question that waits for nothing. Being told no is an answer too. */
+    private LongFunction<Call> idleQuestion(int partition) {
         long account = LongStream.iterate(Listing.FEE_ACCOUNT, each -> each + 1)
                 .filter(each -> listing.get().partitionOf(each) == partition)
                 .findFirst()
                 .orElseThrow();
-        return calls.make(partition, id -> new AccountCall.ReadFate(id, account, 0), AccountReply.FateOf.class)
+        return id -> new AccountCall.ReadFate(id, account, 0);
+    }
+
+    private CompletableFuture<Void> roundTripTo(int partition) {
+        return calls.make(partition, idleQuestion(partition), AccountReply.FateOf.class)
                 .handle((_, failure) -> {
                     if (failure != null
                             && failure.getCause() instanceof ClientException cause
@@ -296,22 +313,24 @@ final class Queries {
                 one.callId(), stamps, one.settled() && other.settled(), Math.max(one.laneStamp(), other.laneStamp()));
     }
 
-    private <T> CompletableFuture<Void> list(Consumer<T> rows, Pages<T> pages) {
+    private <T> CompletableFuture<Void> list(IntPredicate partitions, Consumer<T> rows, Pages<T> pages) {
+        Pages<T> wanted = (partition, cursor) -> partitions.test(partition)
+                ? pages.read(partition, cursor)
+                : CompletableFuture.completedFuture(new Page<>(List.of(), 0));
         CompletableFuture<Void> done = new CompletableFuture<>();
-        listFrom(0, 0, 0, rows, pages, done);
+        listFrom(0, wanted.read(0, 0), 0, rows, wanted, done);
         return done;
     }
 
     /** {@code partitionsBefore} is how many there were at the page before, or zero for the first. */
     private <T> void listFrom(
             int partition,
-            int cursor,
+            CompletableFuture<Page<T>> asked,
             int partitionsBefore,
             Consumer<T> rows,
             Pages<T> pages,
             CompletableFuture<Void> done) {
-        var _ = pages.read(partition, cursor)
-                .thenAccept(page -> {
+        var _ = asked.thenAccept(page -> {
                     if (done.isDone()) {
                         return;
                     }
@@ -320,20 +339,15 @@ final class Queries {
                                 Reason.SHARD_RECOVERING, "a funds partition was added during the listing; list again");
                     }
                     boolean last = page.nextCursor == 0 && partition + 1 == partitions();
-                    if (!last) {
-                        // Funds fills the next page while this one is used.
-                        listFrom(
-                                page.nextCursor == 0 ? partition + 1 : partition,
-                                page.nextCursor,
-                                partitions(),
-                                rows,
-                                pages,
-                                done);
-                        calls.sendNow();
-                    }
+                    int nextPartition = page.nextCursor == 0 ? partition + 1 : partition;
+                    CompletableFuture<Page<T>> next = last ? null : pages.read(nextPartition, page.nextCursor);
+                    // Funds fills the next page while this one is used.
+                    calls.sendNow();
                     page.rows.forEach(rows);
-                    if (last) {
+                    if (next == null) {
                         done.complete(null);
+                    } else {
+                        listFrom(nextPartition, next, partitions(), rows, pages, done);
                     }
                 })
                 .exceptionally(failure -> {

@@ -66,7 +66,8 @@ final class PostTrade implements Calls.Body {
             long timeMicros = record.timeMicros(stamp);
             ReverseTrade reversal = record.reversal();
             if (kind == LedgerRecord.TRADE) {
-                writeTrade("trade", timeMicros, ReverseTrade.of(stamp, record.trade), markets, out)
+                String id = RecordIds.ofTrade(markets.listing(), timeMicros, record.trade.pair, record.trade.tradeSeq);
+                writeTrade("trade", id, timeMicros, ReverseTrade.of(stamp, record.trade), markets, out)
                         .endObject();
             } else if (kind == LedgerRecord.TRANSFER) {
                 Notices.write(Notice.Transferred.of(timeMicros, record.transfer), markets, out)
@@ -83,7 +84,8 @@ final class PostTrade implements Calls.Body {
                 out.endObject();
             } else if (reversal != null
                     && (sees(reversal.base().payer()) || sees(reversal.base().receiver()))) {
-                writeTrade("reversal", timeMicros, reversal, markets, out);
+                String id = RecordIds.ofReversal(markets.listing(), timeMicros, reversal);
+                writeTrade("reversal", id, timeMicros, reversal, markets, out);
                 if (reversal.match() != null) {
                     out.number("trade_time_us", reversal.match().timeMicros());
                 }
@@ -95,20 +97,12 @@ final class PostTrade implements Calls.Body {
     }
 
     /** A reversal from before release 0.3.0 has only the trade's pair and number. */
-    private Json writeTrade(String type, long timeMicros, ReverseTrade trade, Markets markets, Json out) {
+    private Json writeTrade(String type, String id, long timeMicros, ReverseTrade trade, Markets markets, Json out) {
         ReverseTrade.Match match = trade.match();
         out.object().text("type", type).number("time_us", timeMicros);
         out.number("history", markets.listing().historyAt(match == null ? timeMicros : match.timeMicros()));
         out.text("pair", markets.pair(trade.pair()).name()).number("trade_seq", trade.tradeSeq());
-        out.text(
-                "id",
-                RecordIds.of(
-                        type,
-                        markets.listing(),
-                        timeMicros,
-                        trade.pair(),
-                        trade.tradeSeq(),
-                        match == null ? timeMicros : match.timeMicros()));
+        out.text("id", id);
         if (match != null) {
             Reports.writeTerms(trade.pair(), match.price(), match.quantity(), markets, out);
             out.word("taker_side", match.takerSide());

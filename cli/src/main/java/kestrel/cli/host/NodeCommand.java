@@ -18,6 +18,7 @@ import kestrel.cluster.JvmOptions;
 import kestrel.cluster.OneStopUpgrade;
 import kestrel.cluster.Ports;
 import kestrel.cluster.ProcessLock;
+import kestrel.cluster.Progress;
 import kestrel.cluster.SpareMachine;
 import kestrel.cluster.VolatileStorage;
 import kestrel.cluster.injection.FaultyMachine;
@@ -60,6 +61,9 @@ public final class NodeCommand implements Runnable {
     public static void run(ClusterFolder folder, String name) {
         Role role = folder.member(name).role();
         Optional<String> warning = VolatileStorage.check(folder, List.of(folder.member(name)));
+        if (OneStopUpgrade.needsWitness(folder)) {
+            Progress.say(OneStopUpgrade.WITHOUT_WITNESS);
+        }
         OneStopUpgrade.begin(folder);
         HELD.add(folder.lock(name));
         Ports.awaitFree(folder.member(name).addresses());

@@ -1,8 +1,11 @@
 package kestrel.cli.host;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import kestrel.cli.operate.UpgradeWitness;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.DirOption;
 import kestrel.cli.options.PlanOptions;
@@ -10,6 +13,7 @@ import kestrel.cli.warm.WarmUp;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ClusterPlan;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.operations.Standby;
 import kestrel.operations.StandbyMoves;
@@ -23,7 +27,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "up", description = "Starts a cluster on this machine, creating a test cluster if the folder has none.")
 public final class UpCommand implements Runnable {
-    private static final Set<String> FOR_ANY_CLUSTER = Set.of("--dir", "--timeout");
+    private static final Set<String> FOR_ANY_CLUSTER = Set.of("--dir", "--timeout", "--witness");
 
     @Mixin
     DirOption dir = new DirOption();
@@ -34,6 +38,14 @@ public final class UpCommand implements Runnable {
     @Option(names = "--timeout", paramLabel = "S", description = "How long to wait for the processes. Default: 180.")
     double timeoutSeconds = 180;
 
+    @Option(
+            names = "--witness",
+            paramLabel = "W",
+            description =
+                    "For the start that upgrades a venue of several partitions from 0.6.0: where its withdrawals are to be recorded. Default, on this machine alone: D-witness.")
+    @Nullable
+    Path witness;
+
     @Spec
     @Nullable
     CommandSpec command;
@@ -42,6 +54,7 @@ public final class UpCommand implements Runnable {
     public void run() {
         Duration timeout = Arguments.seconds("--timeout", timeoutSeconds);
         ClusterFolder folder = ClusterFolder.exists(dir.path) ? open() : create();
+        Optional<String> newWitness = UpgradeWitness.prepare(folder, witness);
         try (Cluster cluster = new Cluster(folder)) {
             if (folder.file().site() > 0) {
                 StandbyMoves.announce(cluster, timeout);
@@ -51,6 +64,7 @@ public final class UpCommand implements Runnable {
                 new Standby(cluster, timeout).settle().sentences().forEach(Progress::say);
             }
         }
+        newWitness.ifPresent(place -> UpgradeWitness.name(folder, place));
         System.out.println("the cluster in " + folder.path() + " is live; its gateways are at " + folder.gateways());
     }
 
@@ -63,6 +77,9 @@ public final class UpCommand implements Runnable {
     }
 
     private ClusterFolder create() {
+        if (witness != null) {
+            throw new CommandException("up makes a test cluster, which needs no witness; use kestrel init --witness W");
+        }
         ClusterPlan plan = options.plan();
         Listing listing = options.listing(plan);
         plan.checkPortsAreFree(listing.partitions());

@@ -52,6 +52,7 @@ public record PendingAction(long id, Operation operation) {
     /** Whether another change of the same setting is pending beside {@code file}. */
     boolean isOpposedBeside(Path file) {
         return FolderDisk.readOnly(Objects.requireNonNull(file.getParent())).list("").stream()
+                .filter(name -> name.matches("\\p{XDigit}{32}"))
                 .map(file::resolveSibling)
                 .filter(Files::isReadable)
                 .map(PendingAction::read)

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import kestrel.client.BlockingClient;
-import kestrel.client.ClientException;
 import kestrel.cluster.Cluster;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.CommandException;
@@ -15,7 +14,6 @@ import kestrel.pipeline.health.ProcessStatus;
 import kestrel.protocol.Rulebook;
 import kestrel.protocol.Venue;
 import kestrel.protocol.operate.FinalizeUpgrade;
-import kestrel.protocol.operate.SetWitness;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,7 +62,7 @@ public final class UpgradeCommand {
             operate(client, new FinalizeUpgrade(Rulebook.LATEST.version()));
             // No process need run in the operator's folder, from which hosts' folders and backups are made.
             dir.open().shutOutReleasesBefore(Rulebook.LATEST, System.err::println);
-            place.ifPresent(name -> nameWitness(client, name));
+            place.ifPresent(name -> UpgradeWitness.name(client, name));
         }
 
         /** Empty if the venue has a witness already, or needs none. */
@@ -81,19 +79,6 @@ public final class UpgradeCommand {
                         "this release confirms a withdrawal only once a witness has it; name one with --witness W");
             }
             return Optional.of(venue.sites().witness());
-        }
-
-        private static void nameWitness(BlockingClient client, String place) {
-            try {
-                SetWitness action = new SetWitness(place, 0);
-                System.out.println(
-                        "done: " + action.describe(client.operate(action).listing()));
-            } catch (ClientException e) {
-                throw new CommandException(
-                        "the upgrade is final, but withdrawals are refused until kestrel venue witness W succeeds: "
-                                + e.getMessage(),
-                        e);
-            }
         }
     }
 

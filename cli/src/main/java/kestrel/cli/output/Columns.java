@@ -4,10 +4,12 @@ import java.util.List;
 import kestrel.client.Step;
 import kestrel.protocol.Listing;
 import kestrel.protocol.Stamp;
+import kestrel.protocol.TransferId;
 import kestrel.protocol.Words;
 import kestrel.protocol.ledger.LedgerReader;
 import kestrel.protocol.ledger.LedgerRecord;
 import kestrel.protocol.ledger.LedgerTrade;
+import kestrel.protocol.ledger.RecordIds;
 import kestrel.protocol.operate.ReverseTrade;
 
 /** Writes the venue's ids and whole numbers as the names and decimal amounts that they stand for. */
@@ -110,6 +112,25 @@ public final class Columns {
             return out.empty();
         }
         return out.text(Boolean.toString(match == null ? record.trade.inUncross : match.inUncross()));
+    }
+
+    /** Two columns: a record's id in the post-trade feed and, for a transfer, whether it books a payout that a restore undid. */
+    public CsvOutput id(long stamp, LedgerRecord kind, LedgerReader record) {
+        if (kind == LedgerRecord.TRANSFER) {
+            TransferId id = record.transfer.id;
+            return (id == null ? out.empty() : out.text(id.toString()))
+                    .text(Boolean.toString(record.transfer.rebooked));
+        }
+        long timeMicros = record.timeMicros(stamp);
+        ReverseTrade reversal = record.reversal();
+        if (kind == LedgerRecord.TRADE) {
+            out.text(RecordIds.ofTrade(listing, timeMicros, record.trade.pair, record.trade.tradeSeq));
+        } else if (reversal != null) {
+            out.text(RecordIds.ofReversal(listing, timeMicros, reversal));
+        } else {
+            out.empty();
+        }
+        return out.empty();
     }
 
     /** The key that sent a deposit or withdrawal, or that reversed a trade. */

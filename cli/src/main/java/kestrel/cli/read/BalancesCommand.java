@@ -8,13 +8,20 @@ import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.client.WholeBalances;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "balances", description = "Prints every account's balances as CSV.")
 public final class BalancesCommand implements Runnable {
     private static final String HEADER = "account,asset,total,available,locked,unsettled";
+
+    @Option(names = "--account", paramLabel = "N", description = "Only this account's.")
+    @Nullable
+    Long account;
 
     @Mixin
     DirOption dir = new DirOption();
@@ -24,11 +31,14 @@ public final class BalancesCommand implements Runnable {
 
     @Override
     public void run() {
+        if (account != null && account < 1) {
+            throw new CommandException("--account must be at least 1; account 0 is in the whole listing");
+        }
         ClusterFolder folder = dir.open();
-        Clients.run(folder, keyFile.or(folder::operator), BalancesCommand::print);
+        Clients.run(folder, keyFile.or(folder::operator), this::print);
     }
 
-    private static void print(BlockingClient client) {
+    private void print(BlockingClient client) {
         try (CsvOutput out = CsvOutput.toStandardOutput(HEADER).withProgress(new Progress("balances", 0))) {
             Columns columns = new Columns(client.markets().listing(), out);
             WholeBalances whole = new WholeBalances(balance -> {
@@ -38,7 +48,11 @@ public final class BalancesCommand implements Runnable {
                 columns.amount(balance.asset(), balance.locked());
                 columns.amount(balance.asset(), balance.unsettled()).endRow();
             });
-            client.listBalances(whole);
+            if (account == null) {
+                AllPartitions.print(client, out, partitions -> client.listBalances(partitions, whole));
+            } else {
+                client.balances(account).forEach(whole);
+            }
             whole.finish();
         }
     }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
                 "Waits for settlement, then prints the ledger's postings as CSV. Those of one record sum to zero for each asset.")
 public final class LedgerCommand implements Runnable {
     private static final String HEADER =
-            "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference,key,uncross";
+            "record,time_us,kind,account,asset,amount,pair,trade_seq,history,reference,key,uncross,id,rebooked";
 
     @Mixin
     DirOption dir = new DirOption();
@@ -47,7 +47,8 @@ public final class LedgerCommand implements Runnable {
                         columns.history(stamp, kind, record);
                         columns.reference(kind, record);
                         columns.key(kind, record);
-                        columns.uncross(kind, record).endRow();
+                        columns.uncross(kind, record);
+                        columns.id(stamp, kind, record).endRow();
                     });
                 }
             });

@@ -2,6 +2,8 @@ package kestrel.cli.read;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.function.Consumer;
 import kestrel.cli.options.Arguments;
 import kestrel.cli.options.Clients;
 import kestrel.cli.options.DirOption;
@@ -10,16 +12,16 @@ import kestrel.cli.output.Columns;
 import kestrel.cli.output.CsvOutput;
 import kestrel.client.BlockingClient;
 import kestrel.cluster.ClusterFolder;
+import kestrel.cluster.CommandException;
 import kestrel.cluster.Progress;
 import kestrel.protocol.ClosedOrder;
-import kestrel.protocol.Listing;
 import kestrel.protocol.Request;
 import kestrel.protocol.Words;
 import kestrel.protocol.funds.AccountCall;
 import kestrel.protocol.funds.AccountReply;
 import kestrel.protocol.funds.FillsMark;
+import kestrel.protocol.funds.OpenOrder;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,21 +32,16 @@ public final class OrdersCommand implements Runnable {
 
     private static final String CLOSED_HEADER = HEADER + ",filled,reason,time_us,label,stop_price";
 
-    static final class Closed {
-        @Option(names = "--closed", required = true, description = "Those that have ended, the last first.")
-        boolean wanted;
+    @Option(names = "--closed", description = "Those that have ended, the last first. Needs --account.")
+    boolean closed;
 
-        @Option(names = "--account", required = true, paramLabel = "N", description = "Whose they are.")
-        long account;
-
-        @Option(names = "--pair", paramLabel = "NAME", description = "Only this pair's.")
-        @Nullable
-        String pair;
-    }
-
-    @ArgGroup(exclusive = false)
+    @Option(names = "--account", paramLabel = "N", description = "Only this account's.")
     @Nullable
-    Closed closed;
+    Long account;
+
+    @Option(names = "--pair", paramLabel = "NAME", description = "Only this pair's. Needs --account.")
+    @Nullable
+    String pairName;
 
     /**
      * Tells waiting stops from resting orders. It is off so that programs written for 0.5.0 get the columns that they know. Turn it
@@ -61,29 +58,35 @@ public final class OrdersCommand implements Runnable {
 
     @Override
     public void run() {
+        if (account == null ? closed || pairName != null : account < 0) {
+            throw new CommandException(
+                    account == null ? "--closed and --pair need --account" : "--account cannot be negative");
+        }
         ClusterFolder folder = dir.open();
         Clients.run(folder, keyFile.or(folder::traderOrOperator), client -> {
-            if (closed == null) {
-                print(client);
+            if (closed) {
+                printClosed(client, Objects.requireNonNull(account));
             } else {
-                printClosed(client, closed);
+                print(client);
             }
         });
     }
 
-    private static void printClosed(BlockingClient client, Closed which) {
-        Listing listing = client.markets().listing();
-        int pair = which.pair == null
+    private int pair(BlockingClient client) {
+        return pairName == null
                 ? Request.ALL_PAIRS
-                : Arguments.pair(listing, which.pair).id();
+                : Arguments.pair(client.markets().listing(), pairName).id();
+    }
+
+    private void printClosed(BlockingClient client, long owner) {
+        int pair = pair(client);
         long missingBefore = 0;
         try (CsvOutput out = CsvOutput.toStandardOutput(CLOSED_HEADER).withProgress(new Progress("orders", 0))) {
             for (FillsMark from = FillsMark.NEWEST; from != null; ) {
-                AccountReply.ClosedOrders page =
-                        client.closedOrders(which.account, pair, AccountCall.ReadFills.MAX_ROWS, from);
+                AccountReply.ClosedOrders page = client.closedOrders(owner, pair, AccountCall.ReadFills.MAX_ROWS, from);
                 Columns columns = new Columns(client.markets().listing(), out);
                 for (ClosedOrder order : page.rows()) {
-                    out.number(which.account).number(order.clientOrderId());
+                    out.number(owner).number(order.clientOrderId());
                     columns.pair(order.pair()).text(Words.of(order.side()));
                     if (order.total() == 0 && order.filled() == 0) {
                         out.empty(3);
@@ -106,10 +109,11 @@ public final class OrdersCommand implements Runnable {
     }
 
     private void print(BlockingClient client) {
+        int pair = pair(client);
         try (CsvOutput out = CsvOutput.toStandardOutput(withStopPrices ? HEADER + ",stop_price" : HEADER)
                 .withProgress(new Progress("orders", 0))) {
             Columns columns = new Columns(client.markets().listing(), out);
-            client.listOrders(order -> {
+            Consumer<OpenOrder> rows = order -> {
                 out.number(order.account()).number(order.clientOrderId());
                 columns.pair(order.pair()).text(Words.of(order.side()));
                 columns.priceAndQuantity(order.pair(), order.price(), order.quantity());
@@ -117,7 +121,12 @@ public final class OrdersCommand implements Runnable {
                     columns.price(order.pair(), order.state().stopPrice());
                 }
                 out.endRow();
-            });
+            };
+            if (account == null) {
+                AllPartitions.print(client, out, partitions -> client.listOrders(partitions, rows));
+            } else {
+                client.openOrders(account, pair).rows().forEach(rows);
+            }
         }
     }
 }

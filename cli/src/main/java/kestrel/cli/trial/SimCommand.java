@@ -14,6 +14,7 @@ import kestrel.simulator.Batch;
 import kestrel.simulator.Feature;
 import kestrel.simulator.PreviousRelease;
 import kestrel.simulator.Result;
+import kestrel.simulator.Rivals;
 import kestrel.simulator.Run;
 import kestrel.simulator.TwoSites;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,10 @@ public final class SimCommand implements Runnable {
     @Option(names = "--sites", description = "Run two sites and a witness through outages and promotions instead.")
     boolean withSites;
 
+    /** It is off for the same reason, with three times the machines (journal/payout-log.md). Use it after a change to payouts or restores. */
+    @Option(names = "--rivals", description = "Run a venue beside two restored ones that race for its witness instead.")
+    boolean withRivals;
+
     @Option(names = "--until-failure", description = "Start no more runs once one has failed.")
     boolean untilFailure;
 
@@ -116,9 +121,14 @@ public final class SimCommand implements Runnable {
             throw new CommandException("--machines must be from " + Batch.LEAST_MACHINES + " to " + MOST_MACHINES);
         }
         previous = upgradeFrom == null ? null : loadPrevious(upgradeFrom);
-        if (withSites && (machines != 0 || withFix || !features().isEmpty() || upgradeFrom != null)) {
+        if ((withSites || withRivals)
+                && ((withSites && withRivals)
+                        || machines != 0
+                        || withFix
+                        || !features().isEmpty()
+                        || upgradeFrom != null)) {
             throw new CommandException(
-                    "--sites does not go with --machines, --upgrade-from or an option that adds traffic");
+                    "--sites does not go with --rivals, and neither with --machines, --upgrade-from or an option that adds traffic");
         }
         System.out.println(runs == 1 ? "seed " + seed : "seeds " + seed + " to " + (seed + runs - 1));
         Batch batch = runs == 1 ? runOne() : runMany();
@@ -133,11 +143,13 @@ public final class SimCommand implements Runnable {
                             .map(feature -> " --" + Words.of(feature).replace('_', '-'))
                             .collect(Collectors.joining())
                     + (withSites ? " --sites" : "")
+                    + (withRivals ? " --rivals" : "")
                     + (upgradeFrom == null ? "" : " --upgrade-from " + upgradeFrom));
         }
         // A cluster of a given size neither grows nor has drills.
         if (machines == 0
                 && !withSites
+                && !withRivals
                 && runs >= Batch.RUNS_THAT_REACH_EVERY_PATH
                 && !batch.missedPaths().isEmpty()) {
             throw new CommandException("no run reached " + batch.missedPaths());
@@ -204,6 +216,9 @@ public final class SimCommand implements Runnable {
 
         if (withSites) {
             return TwoSites.forSeed(oneSeed, trace);
+        }
+        if (withRivals) {
+            return Rivals.forSeed(oneSeed, trace);
         }
         return !features().isEmpty()
                 ? Run.with(features(), oneSeed, machines, withFix, trace)

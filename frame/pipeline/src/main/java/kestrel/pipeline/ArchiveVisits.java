@@ -62,11 +62,14 @@ public final class ArchiveVisits {
                 || seen.visits.numbers(SUFFIX).stream().anyMatch(count -> count >= known);
     }
 
-    /** Whether any process has claimed the archive with this top folder. */
-    public static boolean isClaimed(Folder archive) {
-        Folder all = archive.in(FOLDER);
-        return all.disk().list(all.path()).stream()
-                .anyMatch(process -> all.in(process).numbers(SUFFIX).stream().anyMatch(count -> count > 0));
+    /** The processes that have visited the archive with this top folder, and whatever else lies beside their folders. */
+    public static List<String> visitors(Folder archive) {
+        return archive.disk().list(archive.file(FOLDER));
+    }
+
+    /** Whether the archive holds a claim in that process's name. */
+    public static boolean hasClaimOf(String process, Folder archive) {
+        return archive.in(FOLDER).in(process).numbers(SUFFIX).stream().anyMatch(count -> count > 0);
     }
 
     /** Whether a process has claimed an archive, and this is the one. */

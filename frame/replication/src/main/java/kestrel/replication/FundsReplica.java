@@ -32,6 +32,7 @@ import kestrel.replication.MemberRole.Learner;
 import kestrel.replication.MemberRole.Standby;
 import kestrel.replication.consensus.Group;
 import kestrel.replication.payout.WitnessCourier;
+import kestrel.replication.payout.WitnessHandOver;
 import kestrel.replication.site.PromotionNotice;
 import kestrel.replication.site.SiteRequest;
 import kestrel.replication.site.SiteSpec;
@@ -51,6 +52,7 @@ public final class FundsReplica extends Replica<Sequencer> {
     private final SplitSteps splitSteps;
     private final PinKeeper pins;
     private final WitnessCourier courier;
+    private final WitnessHandOver witnessHandOver;
     private final VenuePlanner planner;
     private final VenuePublisher publisher;
     private final FundsTakeover takeover;
@@ -83,6 +85,7 @@ public final class FundsReplica extends Replica<Sequencer> {
         splitSteps = new SplitSteps(group, leaders);
         pins = new PinKeeper(group, () -> consumersOf = null);
         courier = new WitnessCourier(host.mesh(), site);
+        witnessHandOver = new WitnessHandOver(group, consensus, courier);
         planner = new VenuePlanner(group, healing.health, relocations, new StopLeases(group), splitSteps);
         newcomer = new NewPartitionMember(group, leaders, store, splitSteps);
         takeover = new FundsTakeover(group, leaders, site, clock, orderWatch, this::newSequencer);
@@ -170,6 +173,7 @@ public final class FundsReplica extends Replica<Sequencer> {
         dialTwins();
         if (role() instanceof Leader(Mandate mandate, Sequencer sequencer)) {
             reconfigure(mandate, sequencer, nowNanos);
+            witnessHandOver.step(nowNanos);
         }
     }
 

@@ -2,6 +2,7 @@ package kestrel.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NotDirectoryException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -85,12 +86,24 @@ public final class ArchiveOwner {
             return false;
         }
         Folder top = new Folder(archive, "", cluster.file().id());
-        return ArchiveVisits.isClaimed(top)
+        return ArchiveVisits.visitors(top).stream().anyMatch(process -> hasClaimOf(process, top))
                 && cluster.names().stream()
                         .noneMatch(process -> ArchiveVisits.isClaimedBy(
                                 process,
                                 new Folder(new FolderDisk(cluster.dataDir(process)), "", top.clusterId()),
                                 top));
+    }
+
+    private static boolean hasClaimOf(String process, Folder archive) {
+        try {
+            return ArchiveVisits.hasClaimOf(process, archive);
+        } catch (UncheckedIOException e) {
+            // Somebody has left a file among the processes' folders.
+            if (e.getCause() instanceof NotDirectoryException) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private List<String> marks() {
@@ -105,7 +118,7 @@ public final class ArchiveOwner {
     static List<String> marksIn(Disk archive) {
         archive.forgetListing(FOLDER);
         return archive.list(FOLDER).stream()
-                .filter(mark -> mark.startsWith(PREFIX))
+                .filter(mark -> mark.matches(PREFIX + "\\d+-\\p{XDigit}{8}"))
                 .toList();
     }
 

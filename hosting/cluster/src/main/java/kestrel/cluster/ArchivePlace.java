@@ -258,9 +258,11 @@ public final class ArchivePlace {
     }
 
     static List<String> logsIn(Disk archive) {
-        return archive.list("").stream()
-                .filter(name -> name.equals(LEDGER) || ServiceNames.isService(name))
-                .toList();
+        return archive.list("").stream().filter(ArchivePlace::isLog).toList();
+    }
+
+    static boolean isLog(String folder) {
+        return folder.equals(LEDGER) || ServiceNames.isService(folder);
     }
 
     public BucketDisk disk(BucketSpec spec) {

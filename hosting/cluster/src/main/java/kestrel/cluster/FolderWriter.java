@@ -107,9 +107,9 @@ final class FolderWriter {
         if (named != null) {
             named.probe(folder);
         }
-        boolean isAllHere =
-                folder.hosts().size() == 1 && ThisMachine.hosts(folder.members().getFirst());
-        String place = named != null ? named.name() : plan.makesWitness && isAllHere ? LocalWitness.create(folder) : "";
+        String place = named != null
+                ? named.name()
+                : plan.makesWitness && LocalWitness.canServe(folder) ? LocalWitness.create(folder) : "";
 
         Files.createDirectory(path.resolve(CREDENTIALS), DurableFiles.permitting(DurableFiles.PRIVATE_FOLDER));
         if (named != null) {

@@ -50,8 +50,12 @@ public final class LocalWitness {
         }
     }
 
+    public static boolean canServe(ClusterFolder folder) {
+        return folder.hosts().size() == 1 && ThisMachine.hosts(folder.members().getFirst());
+    }
+
     /** Makes its folder, and returns its name. */
-    static String create(ClusterFolder folder) {
+    public static String create(ClusterFolder folder) {
         Path path = Path.of(folder.path() + "-witness");
         try {
             FolderDisk.createFolders(path);
@@ -62,8 +66,13 @@ public final class LocalWitness {
         }
     }
 
-    static void note(ClusterFolder folder, String name) throws IOException {
-        DurableFiles.write(noteIn(folder), name + "\n", DurableFiles.PRIVATE);
+    /** For a folder whose venue is given this witness. */
+    public static void note(ClusterFolder folder, String name) {
+        try {
+            DurableFiles.replace(noteIn(folder), name + "\n", DurableFiles.PRIVATE);
+        } catch (IOException e) {
+            throw CommandException.cannot("write", noteIn(folder), e);
+        }
     }
 
     /** Throws {@code UncheckedIOException} unless it is still the very folder that was made. */

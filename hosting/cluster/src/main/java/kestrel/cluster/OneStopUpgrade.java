@@ -11,6 +11,10 @@ import kestrel.protocol.Rulebook;
  * run beside it. So such a venue takes one stop, and cannot go back.
  */
 public final class OneStopUpgrade {
+    public static final String WITHOUT_WITNESS =
+            "this start upgrades the venue for good, and it will refuse withdrawals"
+                    + " until you name a witness, with kestrel venue witness W in the operator's folder";
+
     private OneStopUpgrade() {}
 
     /** Before any process starts. Shuts earlier releases out of the folder, or fails and changes nothing if one still runs. */
@@ -19,6 +23,11 @@ public final class OneStopUpgrade {
             requireStopped(folder);
             FolderVersion.raise(file(folder), leastRulebook(folder.file()));
         }
+    }
+
+    /** Whether {@link #begin} would make the venue refuse withdrawals until it has been given a witness. */
+    public static boolean needsWitness(ClusterFolder folder) {
+        return isDue(folder.file()) && !folder.file().test() && !DrillMark.isSet(folder);
     }
 
     /** Also before a process is stopped for a rolling upgrade, since it could not start again. */

@@ -78,12 +78,16 @@ public final class RestoredArchiveDisk implements Disk {
 
     /** The files that were inherited with damage, and have not been repaired since. An old archive that was out of reach may have them whole. */
     public List<String> damagedFiles() {
-        return own.list(DAMAGED).stream()
+        return damagedFolders().stream()
                 .flatMap(folder -> own.list(DAMAGED + "/" + folder).stream()
                         .filter(name -> own.exists(folder + "/" + name)
                                 && !inherited.isSound(name, new Folder(this, folder, top.clusterId())))
                         .map(name -> folder + "/" + name))
                 .toList();
+    }
+
+    private List<String> damagedFolders() {
+        return own.list(DAMAGED).stream().filter(ArchivePlace::isLog).toList();
     }
 
     /** Copies the latest file of each folder, and then others until it has copied so many bytes. */
@@ -96,7 +100,7 @@ public final class RestoredArchiveDisk implements Disk {
             }
             if (!names.hasNext()) {
                 pending.remove(folder);
-                if (own.list(DAMAGED).contains(folder)) {
+                if (damagedFolders().contains(folder)) {
                     touch(mark(folder), "restore");
                 }
             }
@@ -105,7 +109,7 @@ public final class RestoredArchiveDisk implements Disk {
 
     /** The folders that the venue must know of: those that it has yet to copy, and those that were copied with damage. */
     public List<String> unsettledFolders() {
-        return Stream.concat(pendingFolders().stream(), own.list(DAMAGED).stream())
+        return Stream.concat(pendingFolders().stream(), damagedFolders().stream())
                 .distinct()
                 .toList();
     }

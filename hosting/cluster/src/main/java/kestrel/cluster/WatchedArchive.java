@@ -4,7 +4,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -12,6 +11,7 @@ import kestrel.bucket.BucketDisk;
 import kestrel.log.Folder;
 import kestrel.log.RecordFile;
 import kestrel.platform.Disk;
+import kestrel.protocol.Decoder;
 import kestrel.protocol.Key;
 import kestrel.runtime.FolderDisk;
 
@@ -84,9 +84,12 @@ final class WatchedArchive {
     private Stream<WatchMark> read(List<String> names, long clusterId, String prefix) {
         return names.stream()
                 .filter(name -> name.startsWith(prefix) && !name.contains("."))
-                .map(name -> RecordFile.read(folder(clusterId), name))
-                .filter(Objects::nonNull)
-                .map(WatchMark::read);
+                .flatMap(name -> {
+                    Decoder stored = RecordFile.read(folder(clusterId), name);
+                    return stored == null
+                            ? Stream.empty()
+                            : Stream.of(WatchMark.read(stored)).filter(mark -> name.equals(prefix + suffix(mark)));
+                });
     }
 
     void add(ClusterFile cluster, WatchMark mark) {
@@ -106,8 +109,11 @@ final class WatchedArchive {
     }
 
     private static String name(ClusterFile cluster, WatchMark mark) {
-        return prefix(cluster.id(), Watcher.of(cluster))
-                + digest(HexFormat.of().formatHex(mark.encode().toArray())) + "-" + mark.member();
+        return prefix(cluster.id(), Watcher.of(cluster)) + suffix(mark);
+    }
+
+    private static String suffix(WatchMark mark) {
+        return digest(HexFormat.of().formatHex(mark.encode().toArray())) + "-" + mark.member();
     }
 
     private static String prefix(long clusterId) {

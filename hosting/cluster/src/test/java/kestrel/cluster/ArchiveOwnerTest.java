@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A site and its standby, which are given one storage. */
 class ArchiveOwnerTest {
-    private static final Listing LISTING = new Listing(
+    static final Listing LISTING = new Listing(
             1,
             1,
             List.of(new Asset(0, "A", 0), new Asset(1, "B", 0)),
@@ -44,6 +44,20 @@ class ArchiveOwnerTest {
         assertThatThrownBy(() -> taken.discard("ledger/first")).isInstanceOf(UncheckedIOException.class);
         assertThat(new ArchivePlace(east).foreignFolder()).isEmpty();
         assertThat(new ArchivePlace(east).openAsOwner().list("ledger")).containsExactly("first");
+    }
+
+    @Test
+    void strayFilesAmongTheMarksAndVisitsArePassedOver() throws IOException {
+        ClusterFolder west = site("west", 1);
+        Disk archive = new ArchivePlace(west).open();
+        archive.create("visits/notes.txt").close();
+        new ArchivePlace(west).openAsOwner().create("ledger/first").close();
+        String mark =
+                ArchiveOwner.FOLDER + "/" + archive.list(ArchiveOwner.FOLDER).getFirst();
+        List.of(".bak", "~", " copy")
+                .forEach(suffix -> archive.create(mark + suffix).close());
+
+        assertThat(new ArchivePlace(west).foreignFolder()).isEmpty();
     }
 
     @Test

@@ -87,6 +87,17 @@ class PayoutFilesTest {
         assertThat(run(new PayoutCursor("b", 0, 0), new Claim(0, 5)).trouble()).contains("name an empty place");
     }
 
+    @Test
+    void strayFilesAreNoPartOfALog() throws IOException {
+        Path folder = Files.createDirectories(root.resolve("a/" + LOG));
+        Files.createFile(folder.resolve("copy of 2.record"));
+        Files.createFile(folder.resolveSibling("notes.txt"));
+
+        PayoutCursor start = begin("a");
+
+        assertThat(contents(run(start, paid(0, 1)))).containsExactly(paid(0, 1));
+    }
+
     private PayoutCursor begin(String place) {
         PayoutCursor none = new PayoutCursor(place, 0, 0);
         return end(none, run(none, new Claim(0, 1)));

@@ -2,6 +2,7 @@ package kestrel.operations;
 
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.cluster.ArchivePlace;
 import kestrel.cluster.CommandException;
 import kestrel.cluster.DurableFiles;
 import kestrel.log.Block;
@@ -14,27 +15,40 @@ import kestrel.pipeline.stream.StreamSpec;
 import kestrel.protocol.Decoder;
 import kestrel.replication.BatchCopies;
 import kestrel.runtime.FolderDisk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the funds partitions that are away while a backup is taken. An earlier backup has their snapshots, and the order log
- * has every batch since that any other service has seen.
+ * has every batch since that any other service has seen. With no earlier backup they start from their first entries, which the archive has.
  */
 final class AbsentPartitions {
     private static final int READ_BYTES = 1 << 20;
 
     private final Site site;
     private final List<String> services;
-    private final Path earlier;
-    private final Folder root;
-    private final Manifest manifest;
+    private final @Nullable Earlier earlier;
 
-    AbsentPartitions(Site site, List<Integer> partitions, Path earlier) {
+    private record Earlier(Path path, Folder root, Manifest manifest) {
+        Manifest.Part part(String service) {
+            return manifest.parts().stream()
+                    .filter(part -> part.service().equals(service))
+                    .findFirst()
+                    .orElseThrow(() -> new CommandException(
+                            service + " is away, and was added after the archive's last backup; see kestrel status"));
+        }
+    }
+
+    AbsentPartitions(Site site, List<Integer> partitions, @Nullable Path backup) {
         this.site = site;
-        this.earlier = earlier;
         services = partitions.stream().map(ServiceNames::funds).toList();
-        root = new Folder(FolderDisk.readOnly(earlier), "", site.folder.file().id());
-        manifest = Manifest.read(earlier, root);
-        services.forEach(this::part);
+        if (backup == null) {
+            earlier = null;
+        } else {
+            Folder root = new Folder(
+                    FolderDisk.readOnly(backup), "", site.folder.file().id());
+            earlier = new Earlier(backup, root, Manifest.read(backup, root));
+            services.forEach(earlier::part);
+        }
     }
 
     boolean includes(String service) {
@@ -43,11 +57,12 @@ final class AbsentPartitions {
 
     /** Returns false if the partition has none, and starts from nothing. */
     boolean copySnapshot(String service, Path backup) {
-        String snapshot = Manifest.snapshotPath(root, service);
-        if (part(service).hasSnapshot()) {
-            DurableFiles.copy(earlier.resolve(snapshot), backup.resolve(snapshot));
+        if (earlier == null || !earlier.part(service).hasSnapshot()) {
+            return false;
         }
-        return part(service).hasSnapshot();
+        String snapshot = Manifest.snapshotPath(earlier.root, service);
+        DurableFiles.copy(earlier.path.resolve(snapshot), backup.resolve(snapshot));
+        return true;
     }
 
     /** Gives a partition's entries after a cursor, as far as the order log has them up to a position and a stamp. Returns the last one's stamp, or zero. */
@@ -61,19 +76,15 @@ final class AbsentPartitions {
     }
 
     private void readAll(int partition, Cursor from, long orderEnd, long stamp, Backup.Sink sink) {
-        Manifest.Part part = part(ServiceNames.funds(partition));
-        Segments files = BackupCheck.segments(root, part);
-        Block block = new Block(0);
-        Entry entry = new Entry();
-        for (Cursor at = from; at.position() < part.end().position(); ) {
-            if (!block.holds(at.position()) && !files.readAfter(at, Long.MAX_VALUE, READ_BYTES, block)) {
-                throw new CommandException(earlier + " lacks " + part.service() + " at position " + at.position());
-            }
-            entry.read(block, at.position());
-            at = new Cursor(entry.end(), entry.chain());
-            sink.take(entry.stamp(), entry.payload(), at);
+        String service = ServiceNames.funds(partition);
+        Cursor[] next = {from};
+        Cursor ordered = Cursor.START;
+        if (earlier != null) {
+            Manifest.Part part = earlier.part(service);
+            readFiles(BackupCheck.segments(earlier.root, part), from, part.end().position(), service, sink);
+            next[0] = part.end();
+            ordered = earlier.manifest.orderPart().map(Manifest.Part::end).orElse(Cursor.START);
         }
-        Cursor ordered = manifest.orderPart().map(Manifest.Part::end).orElse(Cursor.START);
         Backup.read(
                 site,
                 ServiceNames.ORDER,
@@ -82,16 +93,42 @@ final class AbsentPartitions {
                 orderEnd,
                 stamp,
                 (_, payload, _) -> BatchCopies.in(payload).stream()
-                        .filter(copy -> copy.partition() == partition
-                                && copy.start() >= part.end().position())
-                        .forEach(copy -> sink.take(copy.stamp(), new Decoder().wrap(copy.payload()), copy.end())));
+                        .filter(copy -> copy.partition() == partition && copy.start() >= next[0].position())
+                        .forEach(copy -> {
+                            // The order log has nothing from before the partition's handover to it.
+                            if (copy.start() > next[0].position()) {
+                                readFiles(archived(service), next[0], copy.start(), service, sink);
+                            }
+                            next[0] = copy.end();
+                            sink.take(copy.stamp(), new Decoder().wrap(copy.payload()), copy.end());
+                        }));
+        if (next[0].position() == 0) {
+            throw lacking(service, 0);
+        }
     }
 
-    private Manifest.Part part(String service) {
-        return manifest.parts().stream()
-                .filter(part -> part.service().equals(service))
-                .findFirst()
-                .orElseThrow(() -> new CommandException(
-                        service + " is away, and was added after the archive's last backup; see kestrel status"));
+    private Segments archived(String service) {
+        return new Segments(new Folder(
+                new ArchivePlace(site.folder).open(),
+                service,
+                site.folder.file().id()));
+    }
+
+    private static void readFiles(Segments files, Cursor from, long end, String service, Backup.Sink sink) {
+        Block block = new Block(0);
+        Entry entry = new Entry();
+        for (Cursor at = from; at.position() < end; ) {
+            if (!block.holds(at.position()) && !files.readAfter(at, Long.MAX_VALUE, READ_BYTES, block)) {
+                throw lacking(service, at.position());
+            }
+            entry.read(block, at.position());
+            at = new Cursor(entry.end(), entry.chain());
+            sink.take(entry.stamp(), entry.payload(), at);
+        }
+    }
+
+    private static CommandException lacking(String service, long position) {
+        return new CommandException("the members of " + service + " are away, and this host's archive lacks its log at"
+                + " position " + position + "; see kestrel status");
     }
 }

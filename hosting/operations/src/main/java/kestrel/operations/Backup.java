@@ -135,8 +135,7 @@ public final class Backup {
                 "the members of " + names + " are away, so the backup has their accounts as the order log knows them");
         return ArchivedBackups.withLatest(
                         site.folder, base -> copy(site, path, earlier, archive, new AbsentPartitions(site, away, base)))
-                .orElseThrow(() -> new CommandException("the members of " + names
-                        + " are away, and this host's archive has no backup with their accounts; see kestrel status"));
+                .orElseGet(() -> copy(site, path, earlier, archive, new AbsentPartitions(site, away, null)));
     }
 
     private static Manifest copy(

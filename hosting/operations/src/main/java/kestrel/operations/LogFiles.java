@@ -15,14 +15,14 @@ import kestrel.protocol.Decoder;
 import kestrel.runtime.FolderDisk;
 
 /** A log that a tool writes, in the same files as a process would. */
-final class LogFiles implements AutoCloseable {
+public final class LogFiles implements AutoCloseable {
     private static final int CACHE_BYTES = 4 << 20;
 
-    final Log log;
+    public final Log log;
     private final ToolWorker worker = new ToolWorker();
 
     /** Opens a log that reaches {@code from}, or starts one there. */
-    LogFiles(Folder folder, Cursor from, Tuning tuning, boolean funds) {
+    public LogFiles(Folder folder, Cursor from, Tuning tuning, boolean funds) {
         if (new Segments(folder).starts().isEmpty()) {
             Log.beginAt(folder, from);
         }
@@ -50,7 +50,7 @@ final class LogFiles implements AutoCloseable {
     }
 
     /** {@code after} is where the original had got to, which proves the copy. */
-    void copy(long stamp, Decoder payload, Cursor after) {
+    public void copy(long stamp, Decoder payload, Cursor after) {
         log.append(stamp, payload);
         if (log.end() != after.position() || log.endChain() != after.chain()) {
             throw new CommandException("a log changed on the way, before position " + after.position());
@@ -61,7 +61,7 @@ final class LogFiles implements AutoCloseable {
         }
     }
 
-    void sync() {
+    public void sync() {
         log.flush();
         worker.finish();
     }

@@ -41,7 +41,6 @@ import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call;
 import kestrel.protocol.funds.Envelope;
 import kestrel.protocol.operate.Remark;
-import kestrel.protocol.operate.SetHalted;
 import kestrel.protocol.payout.PayoutWitness;
 import kestrel.replication.OfflineLog;
 import kestrel.runtime.FolderDisk;
@@ -245,27 +244,15 @@ public final class Restore {
         if (folder.spec().hasOrderLog()) {
             origins.add(funds.replayOrderLog(stamp, history));
         }
-        Venue inHistory =
-                last.withListing(last.listing().with(last.listing().standing().with(begun, History.Cause.RESTORE)));
-        Venue cleared = new SetHalted(true)
-                .applyTo(KeyRenewal.apply(inHistory, keptKeys, folder))
-                .withSites(last.sites().alone())
-                .withPlacement(placement.withOrigins(inherit(folder, origins)))
-                .withRulebook(Rulebook.LATEST)
-                .withWitness(witness)
-                .owingFence(
-                        !witness.drill() && (witness.exists() || !folder.file().test()))
-                .nextVersion();
-        logs.getFirst().beginHistory(stamp, 0, leadership -> {
-            leadership.configure(cleared);
-            remark(leadership, cleared.key(folder.operator().id()));
-        });
-        Venue venue = logs.getFirst().venue();
-        for (int partition = 1; partition < logs.size(); partition++) {
-            logs.get(partition)
-                    .beginHistory(logs.getFirst().stamp(), partition, leadership -> leadership.configure(venue));
-        }
-        return venue;
+        Venue begunVenue = NewHistory.venue(
+                last.withWitness(witness), begun, !folder.file().test());
+        Venue cleared = KeyRenewal.apply(begunVenue, keptKeys, folder)
+                .withPlacement(placement.withOrigins(inherit(folder, origins)));
+        return NewHistory.begin(
+                logs,
+                stamp,
+                cleared,
+                leadership -> remark(leadership, cleared.key(folder.operator().id())));
     }
 
     /** Fills the new history's archive with what came before the backup's logs, and returns where each then starts. */

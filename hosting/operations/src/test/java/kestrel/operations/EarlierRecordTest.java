@@ -144,16 +144,16 @@ class EarlierRecordTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"site-1-west", "site-0-east"})
+    @ValueSource(strings = {"site-1-0000000b", "site-0-0000000a"})
     void theNewVenuesStorageStandsForTheOldArchiveOnlyIfItIsThatSites(String owner) throws IOException {
         write("a", LEDGER, 120, TAG);
-        new FolderDisk(files).create("a/owner/site-1-west").close();
+        new FolderDisk(files).create("a/owner/site-1-0000000b").close();
         record("a").handTo(heir(), 0);
 
         Files.move(files.resolve("a/ledger"), files.resolve("heir/archive/ledger"));
         new FolderDisk(files).create("heir/archive/owner/" + owner).close();
 
-        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isEqualTo(owner.endsWith("west"));
+        assertThat(heirsArchive().copyRest(LEDGER, "twin")).isEqualTo(owner.startsWith("site-1-"));
     }
 
     @ParameterizedTest
@@ -288,7 +288,7 @@ class EarlierRecordTest {
     void theOtherSitesLogCountsOnlyIfItsChainLeadsToTheBackup() {
         write("a", LEDGER, 120, TAG);
         write("a", SHARD, 50, TAG);
-        new FolderDisk(files).create("a/owner/site-1-west").close();
+        new FolderDisk(files).create("a/owner/site-1-0000000b").close();
 
         Disk archive = record("a").handTo(heir(), Long.MAX_VALUE);
 

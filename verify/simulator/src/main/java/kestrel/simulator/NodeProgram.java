@@ -168,8 +168,14 @@ public final class NodeProgram implements Program {
                     entry.read(block, position);
                     chain = entry.chain();
                     byte[] payload = new Encoder().raw(entry.payload()).toArray();
-                    entries.add(
-                            new Seen(position, entry.end(), entry.chain(), name, Stamp.micros(entry.stamp()), payload));
+                    entries.add(new Seen(
+                            position,
+                            entry.end(),
+                            entry.chain(),
+                            name,
+                            Stamp.micros(entry.stamp()),
+                            entry.stamp(),
+                            payload));
                 }
             }
             readers.put(service(), new Reader(log, position, chain));

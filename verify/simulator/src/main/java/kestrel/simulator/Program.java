@@ -45,7 +45,12 @@ public interface Program extends Agent {
 
     /** An entry, and the process that held it. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Seen(long start, long end, int chain, String process, long micros, byte[] payload) {}
+    record Seen(long start, long end, int chain, String process, long micros, long stamp, byte[] payload) {
+        /** For the jars of release 0.6.0, which tell only the time. */
+        public Seen(long start, long end, int chain, String process, long micros, byte[] payload) {
+            this(start, end, chain, process, micros, 0, payload);
+        }
+    }
 
     ProcessStatus status();
 

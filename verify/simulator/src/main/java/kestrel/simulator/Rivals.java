@@ -4,9 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -17,8 +20,6 @@ import kestrel.pipeline.spec.ProcessSpec;
 import kestrel.platform.Address;
 import kestrel.protocol.Allowance;
 import kestrel.protocol.History;
-import kestrel.protocol.Listing;
-import kestrel.protocol.Venue;
 import kestrel.protocol.funds.Call.Transfers.Row;
 import kestrel.protocol.operate.ClaimWitness;
 import kestrel.protocol.operate.SetHalted;
@@ -36,7 +37,7 @@ import kestrel.simworld.World;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed's story of a venue that goes on running while two others, restored from its first entry, race to claim its witness. Members
+ * One seed's story of a venue that goes on running while two others, restored from backups of different moments, race to claim its witness. Members
  * die, and the witness comes and goes. Nothing is confirmed that the witness lacks, only the last claimant records, no reference is
  * paid twice, and the winner's balances end as the deposits less every recorded payout.
  */
@@ -78,10 +79,25 @@ public final class Rivals {
     }
 
     public static Result forSeed(long seed, Run.@Nullable Trace trace) {
-        Rivals story = new Rivals(seed, trace);
+        return tell(new Rivals(seed, trace), seed, Rivals::play);
+    }
+
+    /** What a test does to a venue that has begun to pay. No other fault strikes it. */
+    interface Story {
+        void play(Rivals rivals, SimSite site, Payer payer);
+    }
+
+    static Result forStory(long seed, Story story) {
+        return tell(new Rivals(seed, null), seed, rivals -> {
+            Rival first = rivals.startPaying();
+            story.play(rivals, first.site, first.payer);
+        });
+    }
+
+    private static Result tell(Rivals story, long seed, Consumer<Rivals> plot) {
         String problem = "";
         try {
-            story.play();
+            plot.accept(story);
         } catch (RuntimeException failure) {
             problem = Result.explain(failure);
         }
@@ -98,15 +114,24 @@ public final class Rivals {
                 world.fingerprint());
     }
 
-    private void play() {
-        Rival first = start(History.FIRST);
+    private Rival startPaying() {
+        Rival first = start(History.FIRST, null);
         deposit(first);
         first.payer.setSending(true);
         await("the first venue to pay", () -> !first.payer.confirmed.isEmpty());
+        return first;
+    }
+
+    private void play() {
+        Rival first = startPaying();
         strikeLater();
         runFor(Dice.millis(random, 100, 2000));
+        SimBackup earlier = first.site.backUp();
+        runFor(Dice.millis(random, 0, 1000));
+        SimBackup later = first.site.backUp();
+        runFor(Dice.millis(random, 0, 1000));
 
-        List<Rival> restored = List.of(start(7), start(8));
+        List<Rival> restored = List.of(start(7, earlier), start(8, later));
         restored.forEach(rival -> rival.payer.setSending(true));
         while (lastClaim.history() == History.FIRST) {
             // Both are asked to open at once, and neither to pass the other's claim.
@@ -125,31 +150,47 @@ public final class Rivals {
         if (random.nextBoolean()) {
             long superseded = winner.history;
             Rival other = restored.get(superseded == 7 ? 1 : 0);
-            var _ = answer(() -> other.payer.client().operate(new ClaimWitness(superseded)));
-            takeOver(other);
-            winner = other;
+            if (supersedes(other, superseded)) {
+                takeOver(other);
+                winner = other;
+            } else {
+                // Only the later backup can have an unrecorded withdrawal that the other venue never knew of.
+                require(superseded == 7, "the venue with the earlier backup takes itself for contradicted");
+            }
         }
         reckon(winner);
     }
 
-    private Rival start(long history) {
+    /** Returns false if the rival's log has a withdrawal that was never recorded, from an account that the other has paid from. */
+    private boolean supersedes(Rival rival, long history) {
+        return answer(() -> rival.payer
+                .client()
+                .operate(new ClaimWitness(history))
+                .handle((_, failure) -> {
+                    if (failure != null && !String.valueOf(failure.getMessage()).contains("contradicts")) {
+                        throw new CompletionException(failure);
+                    }
+                    return failure == null;
+                }));
+    }
+
+    private Rival start(long history, @Nullable SimBackup backup) {
         ClusterSpec spec = blueprint.spec();
         List<ProcessSpec> processes = spec.processes().stream()
                 .map(process ->
                         process.movedTo(new Address(history + "-" + process.name(), 1), history + "-" + process.name()))
                 .toList();
-        Venue venue = blueprint.venue();
-        if (history != History.FIRST) {
-            Listing listing = venue.listing()
-                    .with(venue.listing().standing().with(new History(history, 0), History.Cause.RESTORE));
-            venue = new SetHalted(true).applyTo(venue.withListing(listing)).owingFence(true);
-        }
-        SimSite site = new SimSite(
-                world,
-                new Blueprint(spec, venue),
-                new ClusterSpec(spec.id(), "secret " + history, processes, spec.tuning()),
-                witness,
-                mount -> new SiteSpec(_ -> mount, History.UNKNOWN, null, true));
+        ClusterSpec own = new ClusterSpec(spec.id(), "secret " + history, processes, spec.tuning());
+        SimSite site = backup == null
+                ? new SimSite(
+                        world, blueprint, own, witness, mount -> new SiteSpec(_ -> mount, History.UNKNOWN, null, true))
+                : new SimSite(
+                        world,
+                        blueprint,
+                        own,
+                        witness,
+                        mount -> new SiteSpec(_ -> mount, history, null, true),
+                        disks -> backup.restore(own, history, member -> Objects.requireNonNull(disks.get(member))));
         rivals.add(new Rival(history, site, new Payer(world, String.valueOf(history), site.gateways(), sent)));
         return rivals.getLast();
     }
@@ -213,9 +254,14 @@ public final class Rivals {
             SimSite site = Dice.pick(random, rivals).site;
             Machine victim = Dice.pick(random, site.members());
             Duration time = Dice.millis(random, 5, 1000);
-            switch (random.nextInt(4)) {
+            switch (random.nextInt(5)) {
                 case 0 -> victim.stop(random.nextBoolean(), time);
                 case 1 -> victim.host.pause(time);
+                case 2 -> {
+                    WitnessMount mount = site.mountOf(victim);
+                    mount.state = WitnessMount.State.FAILING;
+                    world.after(5 * time.toNanos(), () -> mount.state = WitnessMount.State.MOUNTED);
+                }
                 default -> {
                     site.setWitness(random.nextBoolean() ? WitnessMount.State.FAILING : WitnessMount.State.UNMOUNTED);
                     world.after(time.toNanos(), () -> site.setWitness(WitnessMount.State.MOUNTED));
@@ -270,7 +316,7 @@ public final class Rivals {
         } while (!isReached.getAsBoolean());
     }
 
-    private void runFor(Duration time) {
+    void runFor(Duration time) {
         for (long end = world.nanos() + time.toNanos(); world.nanos() < end; ) {
             world.runFor(GLANCE);
             judge();

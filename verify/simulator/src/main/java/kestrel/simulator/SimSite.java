@@ -2,6 +2,7 @@ package kestrel.simulator;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,18 +49,38 @@ final class SimSite {
 
     /** A standby starts from the venue's first entry, and so catches up from the other site's archive. */
     SimSite(World world, Blueprint blueprint, ClusterSpec spec, Disk witness, Function<Disk, SiteSpec> site) {
+        this(
+                world,
+                blueprint,
+                spec,
+                witness,
+                site,
+                disks -> disks.forEach(
+                        (member, disk) -> Node.init(spec, member, disk, blueprint.venue(), GENESIS_MICROS)));
+    }
+
+    /** {@code fill} gives the funds members' disks, by name, their first files. */
+    SimSite(
+            World world,
+            Blueprint blueprint,
+            ClusterSpec spec,
+            Disk witness,
+            Function<Disk, SiteSpec> site,
+            Consumer<Map<String, Disk>> fill) {
         this.world = world;
         this.spec = spec;
         this.witness = witness;
         this.site = site;
         tradesPerEntry = blueprint.tradesPerEntry();
         archive = new SimDisk(world.newRandom());
+        Map<String, Disk> disks = new LinkedHashMap<>();
         for (ProcessSpec process : spec.processes()) {
             Machine machine = addMachine(process, process.address().host());
             if (process.role() == Role.FUNDS) {
-                Node.init(spec, process.name(), machine.host.disk(), blueprint.venue(), GENESIS_MICROS);
+                disks.put(process.name(), machine.host.disk());
             }
         }
+        fill.accept(disks);
         tool = world.host("tool of " + machines.getFirst().name());
         inspector = tool.start(platform -> new Inspector(platform, spec));
         makeRound();
@@ -116,6 +137,10 @@ final class SimSite {
     boolean leads() {
         return machines.stream()
                 .anyMatch(machine -> machine.isFunds() && !machine.process.keepsOrderLog() && machine.leads());
+    }
+
+    SimBackup backUp() {
+        return SimBackup.of(spec, logs);
     }
 
     WitnessMount mountOf(Machine machine) {

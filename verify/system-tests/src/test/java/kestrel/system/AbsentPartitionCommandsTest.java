@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.cli.Invocation;
+import kestrel.cluster.ClusterFolder;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class AbsentPartitionCommandsTest {
     @Test
-    void theLedgerIsReadAndAPairHaltedWithoutThePartitionOfTheOddAccounts(@TempDir Path files) {
+    void theLedgerIsReadAPairHaltedAndAFirstBackupTakenWithoutThePartitionOfTheOddAccounts(@TempDir Path files) {
         try (TestCluster cluster = new TestCluster(files.resolve("venue"), "--partitions=2")) {
             cluster.upAndFund();
             cluster.trade(200);
@@ -27,6 +29,9 @@ class AbsentPartitionCommandsTest {
                     .orElseThrow();
             String[] makersOrder = {"--account=" + trade[2], "--order=" + trade[3]};
             String history = cluster.succeed("history", makersOrder);
+            TestCluster.awaitSettled(cluster.folder.path());
+            List<String> balances = cluster.succeed("balances").lines().toList();
+            List<String> orders = cluster.succeed("orders").lines().toList();
             assertThat(cluster.succeed("status", "--json").replaceAll("\\s", ""))
                     .contains("\"name\":\"order-0\",\"role\":\"funds\"", "\"partition\":null");
             cluster.handle.processes().kill(List.of("funds-3", "funds-4", "funds-5"));
@@ -34,9 +39,37 @@ class AbsentPartitionCommandsTest {
             assertThat(cluster.succeed("trades")).isEqualTo(trades);
             assertThat(cluster.succeed("statement", "--account=2")).isEqualTo(statement);
             assertThat(cluster.succeed("history", makersOrder)).isEqualTo(history);
+            assertThat(cluster.succeed("balances", "--account=2").lines().skip(1))
+                    .containsExactlyInAnyOrderElementsOf(rowsOf(2, balances));
+            assertThat(cluster.succeed("orders", "--account=2").lines().skip(1))
+                    .containsExactlyInAnyOrderElementsOf(rowsOf(2, orders));
             cluster.succeed("pair state", "BTC-USD", "halted");
             cluster.succeed("account freeze", "2");
             assertThat(cluster.succeed("operations")).contains("halted");
+
+            cluster.succeed("backup", "--to=" + files.resolve("first"));
+            cluster.succeed("down");
+            Invocation.in(files.resolve("restored"), "restore", "--from=" + files.resolve("first"), "--no-archive")
+                    .output();
+            try (TestCluster restored = new TestCluster(ClusterFolder.open(files.resolve("restored")))) {
+                restored.succeed("up");
+                assertThat(restored.succeed("trades")).isEqualTo(trades);
+                assertThat(totals(restored.succeed("balances").lines().toList()))
+                        .isEqualTo(totals(balances));
+                restored.succeed("audit");
+            }
         }
+    }
+
+    private static List<String> rowsOf(long account, List<String> rows) {
+        return rows.stream().filter(row -> row.startsWith(account + ",")).toList();
+    }
+
+    /** A restore frees what orders had locked. */
+    private static List<String> totals(List<String> balances) {
+        return balances.stream()
+                .map(row -> row.replaceFirst("(,[^,]*){3}$", ""))
+                .sorted()
+                .toList();
     }
 }

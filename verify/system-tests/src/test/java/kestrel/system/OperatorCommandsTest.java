@@ -348,7 +348,10 @@ class OperatorCommandsTest {
                 .startsWith("opening,USD,,1000,,,,,,,,,,,")
                 .endsWith("closing,USD,,958,,,,,,,,,,,", "closing,GOLD,,3.96,,,,,,,,,,,")
                 .hasSize(5);
-        assertThat(succeed("ledger" + period)).hasLineCount(6).contains(",trade,0,GOLD,0.04,GOLD-USD,1,0,,,false\n");
+        assertThat(succeed("ledger" + period))
+                .hasLineCount(6)
+                .containsPattern(",trade,0,GOLD,0.04,GOLD-USD,1,0,,,false,trade-0-\\d+-1,\n");
+        assertThat(succeed("ledger")).containsPattern(",reverse_trade,4,USD,42,.*,reversal-0-\\d+-1,\n");
         assertThat(fail("statement --account=4 --from=01/02/2026")).contains("2026-03-01");
         assertThat(inspect("settlement-0/log/settlement", ".segment") + inspect("../archive/ledger", ".segment"))
                 .contains("ReverseTrade[");

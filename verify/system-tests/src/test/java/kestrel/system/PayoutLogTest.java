@@ -52,6 +52,7 @@ class PayoutLogTest {
                 assertThat(beside.succeed("venue unbooked")).contains(",undone,0", ",unseen,0");
                 beside.succeed("venue rebook");
                 assertThat(withdraw(beside, "undone").output()).contains("an earlier run had decided 1");
+                assertThat(beside.succeed("ledger")).containsPattern(",undone,operator,,transfer-0-0-\\d+,true\n");
                 beside.succeed("backup");
                 withdraw(beside, "twice").output();
                 assertThat(paidBy(beside)).containsExactly("unseen", "twice");

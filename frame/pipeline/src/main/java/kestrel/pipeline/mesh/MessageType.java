@@ -162,5 +162,7 @@ public enum MessageType {
     /** Between the members of a group, as a link opens and after each change: the sender's incarnation, and the highest on its disk. */
     INCARNATIONS,
     /** Asks a funds member up to which count of transfers the witness has its partition's withdrawals. */
-    ASK_RECORDED_COUNT
+    ASK_RECORDED_COUNT,
+    /** Asks a funds member whether it can read the payout log at a cursor. */
+    TRY_WITNESS
 }

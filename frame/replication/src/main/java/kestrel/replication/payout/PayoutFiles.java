@@ -111,8 +111,9 @@ public final class PayoutFiles {
 
     private boolean holdsRecords(Disk disk) {
         return disk.listAfresh(root).stream()
+                .filter(folder -> folder.matches("\\d+"))
                 .flatMap(folder -> disk.listAfresh(root + "/" + folder).stream())
-                .anyMatch(name -> name.endsWith(SUFFIX));
+                .anyMatch(name -> name.matches("\\d+\\" + SUFFIX));
     }
 
     private boolean create(Disk disk, PayoutRecord record, String draftName) {

@@ -4,12 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import kestrel.pipeline.mesh.Mesh;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.platform.Agent;
 import kestrel.platform.Disk;
 import kestrel.platform.Platform;
 import kestrel.protocol.Encoder;
+import kestrel.protocol.payout.PayoutCursor;
 import kestrel.protocol.payout.PayoutRecord;
 import kestrel.protocol.payout.WitnessRequest;
 import kestrel.protocol.payout.WitnessRequest.Report;
@@ -43,6 +45,7 @@ public final class WitnessCourier {
     private @Nullable Report report;
     private long recordedCount;
     private String trouble = "";
+    private @Nullable WitnessRequest last;
 
     public WitnessCourier(Mesh mesh, SiteSpec site) {
         platform = mesh.platform();
@@ -97,6 +100,26 @@ public final class WitnessCourier {
         return !trouble.isEmpty();
     }
 
+    /** The last request, if it failed, and was for the log that the venue has. */
+    @Nullable
+    WitnessRequest failed() {
+        return isWitnessAway() && last != null && last.from().hash() != 0 ? last : null;
+    }
+
+    /** For a member that does not lead. The answer never comes while the storage hangs. */
+    void tryReading(PayoutCursor from, Consumer<Boolean> answer) {
+        if (workers().hasRoom()) {
+            workers().submit(() -> files.run(new WitnessRequest(from, null), 0), done -> {
+                if (!done.trouble().isEmpty()) {
+                    buckets.clear();
+                }
+                answer.accept(done.trouble().isEmpty());
+            });
+        } else {
+            answer.accept(false);
+        }
+    }
+
     public void onLeadLost() {
         attempt++;
         overdueAt = Agent.IDLE;
@@ -107,17 +130,22 @@ public final class WitnessCourier {
     }
 
     private void start(WitnessRequest errand, long nowNanos) {
-        workers = workers == null ? new StorageProbeWorkers(platform, "payouts") : workers;
+        last = errand;
         overdueAt = nowNanos + PATIENCE_NANOS;
-        if (workers.hasRoom()) {
+        if (workers().hasRoom()) {
             long started = attempt;
             long draftId = platform.random().nextLong();
-            workers.submit(() -> files.run(errand, draftId), done -> {
+            workers().submit(() -> files.run(errand, draftId), done -> {
                 if (started == attempt) {
                     finish(done);
                 }
             });
         }
+    }
+
+    private StorageProbeWorkers workers() {
+        workers = workers == null ? new StorageProbeWorkers(platform, "payouts") : workers;
+        return workers;
     }
 
     private void finish(Report done) {

@@ -59,7 +59,8 @@ class CustodyTest {
         assertThat(run("statement --account=" + account))
                 .containsPattern(",deposit,USD,100.5,100.5,+\"wire 1, part A\"," + key.id() + ",\n")
                 .containsPattern(",withdrawal,USD,-0.5,124,+out-2," + key.id() + ",\n");
-        assertThat(run("ledger")).containsPattern(",deposit,900,USD,1,+in-23," + key.id() + ",\n");
+        assertThat(run("ledger"))
+                .containsPattern(",deposit,900,USD,1,+in-23," + key.id() + ",,transfer-0-\\d+-\\d+,false\n");
         assertThat(run("operations")).doesNotContain("batch");
         assertThat(Audit.run(venue.folder().spec()).passed()).isTrue();
     }

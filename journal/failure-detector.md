@@ -1,0 +1,51 @@
+# Suspecting a silent leader sooner
+
+## The problem
+
+A paused leader cost a gap of 140 to 171 ms on an idle host, of which 120 were one fixed timeout. A shorter fixed one does not work. Of three small virtual machines, two
+never fell silent for over 21 ms in 190 s, while the third did so for 32 ms every other second, and saw the others silent just as often. That third machine then won an election.
+
+## The floor
+
+No detector can suspect a leader sooner than its longest healthy silence. On an idle host of 32 cores at 300,000 a second, three minutes had three silences of 5 to 9 ms, and no other of 5 ms or more (`474916bf` traces them).
+A vote needs two round trips and one sync. So the floor is about 12 ms there, and about 30 on healthy virtual machines, before the new leader has done anything.
+
+## The detector
+
+`SilenceDetector` keeps two running maxima for each peer, and suspects it after twice the larger.
+
+| Choice | Why |
+|---|---|
+| The least threshold is 30 ms | 20 would do on the idle host, but the healthy virtual machines passed 16 ms every 25 s, and reached 21 |
+| A silence is remembered for 15 to 30 s, but holds the threshold at no more than the old timeout | Noise that comes every 10 s stays covered, and one hiccup never makes the next failover slower than in 0.6.0 |
+| For 2 to 4 s it may hold it at up to four times that | This replaces the doubling after false alarms, and needs no false alarm first |
+| Silences over a second teach nothing | Otherwise each real fault would slow the detection of the next |
+| The observer looks four times in a threshold, and a late look counts only up to when it was due | It needs no help from the platform, so clients and streams can use it. An observer that is always late still suspects at its third look |
+| A new leader has the old timeout at first | Its silences as a follower say nothing of it under the load, with cold code |
+| Suspicion only starts a pre-vote | The follower stays live and feeds the shards, so one that is alone in its suspicion costs two packets. Stepping down, marking out, the standby's lease and passing over a partition keep their times |
+
+| Not built | Why |
+|---|---|
+| A phi accrual detector | Under load appends come every 0.1 ms, and stalls are rare and long. A distribution fitted to the former says nothing of the latter |
+| The kernel's echo | It tells a lost machine from a paused process, but both are now replaced after 30 ms, and a noisy virtual machine stalls with its kernel |
+| Heartbeats from another thread | A leader whose loop is stuck would keep the lead |
+
+**Wrong guess:** that a leader which was only late shows that by its next append. It reads of the later term first, and never sends one. So the doubling in 0.6.0 cannot have seen a paused leader's false alarm.
+`SilentLeaderTest` showed one election after another. Any frame from the deposed member now ends its silence.
+
+## A vote in one sync
+
+A vote replaced the file `term`: a sync of the file and one of its folder, at the candidate and then at the voter. It now overwrites one of two small files in place, and the candidate asks before it writes.
+Until `upgrade finalize` it still replaces `term`, which is all that 0.6.0 reads, but the two members already do so side by side.
+
+| Option | |
+|---|---|
+| No sync, since a restarted member recovers its term from the others | The model breaks it even if only the candidate forgets (`COUNTS_UNSYNCED_VOTE`): the voter loses its disk, and the term is won twice |
+| Reserve terms on disk ahead of time | No sync at all in an election. But each restart spends the reserve, which the other two must learn of, and 0.6.0 could not. Not built, for the sake of one sync |
+| Write both files, the old one in the background | Its folder's sync would meet the new leader's first commits |
+
+## The steadiest member
+
+The thread that times the processor already noted how long it overslept, apart from garbage collection. The fourth worst of the last sixteen seconds ignores a pause or two.
+It breaks ties in elections and picks the successor of a planned hand-over. The better log still wins first, so an unsteady winner hands over afterwards.
+In the simulator, stalls that followed the lead moved it three times in a minute, once for each member. It has not run on separate machines.

@@ -12,6 +12,7 @@ import kestrel.client.Markets;
 import kestrel.client.Report;
 import kestrel.client.Step;
 import kestrel.client.TextBuffer;
+import kestrel.fix.StoreReader.Baseline;
 import kestrel.fix.wire.Wire;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Detail;
@@ -24,8 +25,9 @@ import kestrel.protocol.Pair;
 import kestrel.protocol.PublicIds;
 import kestrel.protocol.Side;
 import kestrel.protocol.Words;
+import org.jspecify.annotations.Nullable;
 
-/** An ExecutionReport about an order that the venue has accepted, in the short form that the session store holds. Reused. */
+/** An ExecutionReport about an order that the venue has accepted, in the compact form that the session store holds. Reused. */
 final class Execution {
     /** The last byte of a report after which its order rests. */
     static final int WORKING = 1;
@@ -58,6 +60,9 @@ final class Execution {
 
     /** Added to the stored side for {@link #hasPublicId}. A gateway of 0.6.0 cannot load it. */
     private static final int HAS_PUBLIC_ID = 4;
+
+    /** Short reports store their reasons as differences from this. */
+    private static final String USUAL_REASON = "cancelled";
 
     private static final Side[] SIDES = Side.values();
     private static final int AVERAGE_EXTRA_DIGITS = 8;
@@ -193,7 +198,8 @@ final class Execution {
         return record;
     }
 
-    void write(Encoder out, long madeMillis) {
+    /** With a baseline, in the form of a {@link SessionStoreRecord#SHORT_EXECUTION}. */
+    void write(Encoder out, long madeMillis, @Nullable Baseline baseline) {
         out.u8(timeMicros == 0 ? type : type | TIMED)
                 .u8(firstTrade == 0 ? status : status | TRADED)
                 .varint(account)
@@ -213,8 +219,10 @@ final class Execution {
         if (firstTrade != 0) {
             out.varint(firstTrade);
         }
-        order.write(out);
-        out.ascii(origClOrdId).ascii(reason);
+        writeText(order.label(), baseline == null ? null : baseline.label(), out);
+        out.varint(order.price()).varint(order.total()).varint(order.filled()).varint(order.valueOrStopPrice());
+        writeText(origClOrdId, baseline == null ? null : order.label(), out);
+        writeText(reason, baseline == null ? null : USUAL_REASON, out);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> out.varint(locked);
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> writeTrade(out);
@@ -222,7 +230,19 @@ final class Execution {
                 out.text(statusRequestId).varint(index).varint(count);
             default -> {}
         }
-        out.u8((flags & ~(WORKING | POSS_RESEND)) | (level ? LEVEL : 0));
+        out.u8(flags | (level ? LEVEL : 0));
+    }
+
+    private static void writeText(String text, @Nullable String like, Encoder out) {
+        if (like == null) {
+            out.ascii(text);
+        } else {
+            Baseline.writeText(text, like, out);
+        }
+    }
+
+    private static String readText(@Nullable String like, Decoder in) {
+        return like == null ? in.text() : Baseline.readText(like, in);
     }
 
     private void writeTrade(Encoder out) {
@@ -230,7 +250,7 @@ final class Execution {
         var _ = rebate == 0 ? out.flag(maker) : out.u8(REBATED).varint(rebate);
     }
 
-    void read(Decoder in, long madeMillis) {
+    void read(Decoder in, long madeMillis, @Nullable Baseline baseline) {
         int stored = in.u8();
         type = (char) (stored & ~TIMED);
         int storedStatus = in.u8();
@@ -246,9 +266,10 @@ final class Execution {
         timeMicros = (stored & TIMED) == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(madeMillis) - in.signed();
         tradeTimeMicros = type == ExecTypeValues.TradeCancel ? in.varint() : timeMicros;
         firstTrade = (storedStatus & TRADED) == 0 ? 0 : in.varint();
-        order = OrderState.read(in);
-        origClOrdId = in.text();
-        reason = in.text();
+        String label = readText(baseline == null ? null : baseline.label(), in);
+        order = OrderState.stored(label, in.varint(), in.varint(), in.varint(), in.varint());
+        origClOrdId = readText(baseline == null ? null : label, in);
+        reason = readText(baseline == null ? null : USUAL_REASON, in);
         switch (type) {
             case ExecTypeValues.New, ExecTypeValues.Replaced, ExecTypeValues.Canceled -> locked = in.varint();
             case ExecTypeValues.Trade, ExecTypeValues.TradeCancel -> {

@@ -150,13 +150,13 @@ final class Executions {
             return;
         }
         OrderState state = OrderState.ofNew(request);
-        if (own || !request.isTracked()) {
-            orders.putPlaced(request, state);
-        }
         execution.start(ExecTypeValues.New, request.account, request.clientOrderId, pair, request.side, state);
         execution.locked = request.locked;
         firstTrade = 0;
         lastReport = send(event);
+        if (own || !request.isTracked()) {
+            orders.putPlaced(request, state);
+        }
     }
 
     /** Null for a plain order that has not traded, which is none of a trading session's. */

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.fix.StoreReader.Baseline;
 import kestrel.protocol.Action;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -74,6 +75,10 @@ final class MessageStore {
     private Accounts accounts = Accounts.none();
     private ReportCursor recorded;
     private @Nullable ReportCursor cursor;
+
+    /** The last that this connection has written since the last restatement began. */
+    private @Nullable Baseline baseline;
+
     private long sendersEnd;
     private long nextSeq = 1;
     private long decidedSeq;
@@ -111,21 +116,23 @@ final class MessageStore {
         messages = new StoredMessages(sessionStore);
         recorded = new ReportCursor(context.markets().listing().shards());
         reportsFrom = new long[recorded.shards()];
-        Execution report = new Execution();
-        Decoder in = new Decoder();
-        for (long position = sessionStore.start(); position < sessionStore.end(); ) {
-            long at = position;
-            position = sessionStore.read(at, in);
-            if (sessionStore.kindAt(at).isMessage()) {
-                onMessage(sessionStore.kindAt(at), in.varint(), position - at);
-                if (trades && sessionStore.kindAt(at) == SessionStoreRecord.EXECUTION) {
-                    report.read(in, in.varint());
+        for (StoreReader record = new StoreReader(sessionStore, sessionStore.start()); record.next(); ) {
+            if (record.kind == SessionStoreRecord.EXECUTION) {
+                Execution report = record.execution();
+                orders.onReported(report);
+                if (trades) {
                     ended.note(report);
                 }
+            }
+            if (record.kind.isMessage()) {
+                onMessage(record.kind, record.seq, record.position() - record.recordStart());
+            } else if (record.kind == SessionStoreRecord.BASELINE) {
+                orders.useBaseline(record.baseline);
             } else {
-                load(sessionStore.kindAt(at), in, at);
+                load(record.kind, record.fields, record.recordStart());
             }
         }
+        useBaseline(null);
         if (loadedVersion < FORMAT_VERSION) {
             delivery.onSent(nextSeq - 1);
         }
@@ -386,18 +393,17 @@ final class MessageStore {
     }
 
     void send(PlainMessage message) {
+        context.wake();
         long position = sessionStore.end();
-        message.write(beginMessage(message.kind(), nowMillis()));
+        message.write(sessionStore.begin(message.kind()).varint(nextSeq).varint(nowMillis()));
         finishMessage(message.kind(), nextSeq++, position);
     }
 
     /** Returns the position for {@link #markWorking}. */
     long send(Execution execution) {
-        long position = sessionStore.end();
-        long nowMillis = nowMillis();
+        context.wake();
         execution.hasPublicId = context.hasPublicIds();
-        execution.write(beginMessage(SessionStoreRecord.EXECUTION, nowMillis), nowMillis);
-        finishMessage(SessionStoreRecord.EXECUTION, nextSeq++, position);
+        write(execution, nextSeq++, nowMillis());
         return sessionStore.end() - 1;
     }
 
@@ -491,9 +497,42 @@ final class MessageStore {
     }
 
     private void write(StoredMessages.Copy message, long seq) {
+        if (message.kind() == SessionStoreRecord.EXECUTION) {
+            Decoder in = new Decoder().wrap(message.rest());
+            long madeMillis = in.varint();
+            Execution report = new Execution();
+            report.read(in, madeMillis, null);
+            write(report, seq, madeMillis);
+            return;
+        }
         long position = sessionStore.end();
         sessionStore.begin(message.kind()).varint(seq).raw(message.rest());
         finishMessage(message.kind(), seq, position);
+    }
+
+    private void write(Execution report, long seq, long madeMillis) {
+        // Public ids came with the same rules as the short records.
+        if (context.hasPublicIds() && (baseline == null || seq - baseline.seq() >= Baseline.MESSAGES)) {
+            Baseline next = new Baseline(seq, madeMillis, report.order.label());
+            next.write(sessionStore.begin(SessionStoreRecord.BASELINE));
+            sessionStore.finish();
+            useBaseline(next);
+        }
+        long position = sessionStore.end();
+        Encoder out = baseline == null
+                ? sessionStore.begin(SessionStoreRecord.EXECUTION).varint(seq).varint(madeMillis)
+                : sessionStore
+                        .begin(SessionStoreRecord.SHORT_EXECUTION)
+                        .varint(seq - baseline.seq())
+                        .signed(madeMillis - baseline.millis());
+        report.write(out, madeMillis, baseline);
+        finishMessage(SessionStoreRecord.EXECUTION, seq, position);
+        orders.onReported(report);
+    }
+
+    private void useBaseline(@Nullable Baseline next) {
+        baseline = next;
+        orders.useBaseline(next);
     }
 
     private void finishMessage(SessionStoreRecord kind, long seq, long position) {
@@ -512,11 +551,6 @@ final class MessageStore {
         return TimeUnit.MICROSECONDS.toMillis(context.nowMicros());
     }
 
-    private Encoder beginMessage(SessionStoreRecord kind, long nowMillis) {
-        context.wake();
-        return sessionStore.begin(kind).varint(nextSeq).varint(nowMillis);
-    }
-
     /** The block's own record of progress completes it. */
     private void restate() {
         messages.onRestatement(sessionStore.align(), nextSeq);
@@ -526,6 +560,7 @@ final class MessageStore {
     }
 
     private void restate(SessionStoreRecord kind) {
+        useBaseline(null);
         Encoder out = sessionStore.begin(kind).u8(FORMAT_VERSION).varint(nextSeq);
         accounts.write(out);
         out.varint(history).varint(upgradeSeq).i32(firstOrigin);

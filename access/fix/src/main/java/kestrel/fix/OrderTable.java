@@ -1,5 +1,6 @@
 package kestrel.fix;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.state.RecordTable.NONE;
 import static kestrel.state.RecordTable.field;
 import static kestrel.state.RecordTable.setField;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.client.Event;
 import kestrel.client.Report;
+import kestrel.fix.StoreReader.Baseline;
 import kestrel.protocol.Bytes;
 import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
@@ -146,6 +148,12 @@ final class OrderTable {
     private boolean hasWideIds;
     private long acceptances;
 
+    /** Null while the session store may not have short records. Otherwise a report has been stored since it was set. */
+    private @Nullable Baseline baseline;
+
+    /** The order of the last report that was stored, which the records of rows need not repeat. */
+    private final Execution reported = new Execution();
+
     // A request asks for the id of one text several times.
     private String hashedText = "";
     private long hash;
@@ -157,6 +165,15 @@ final class OrderTable {
         rows = memory.newTable(FIELDS);
         names = new OrderNames(sessionStore, nextSeq, memory);
         memory.salt(salt);
+    }
+
+    void useBaseline(@Nullable Baseline next) {
+        baseline = next;
+    }
+
+    /** Takes each report as it is stored or loaded. */
+    void onReported(Execution report) {
+        reported.start(report.type, report.account, report.orderId, report.pair, report.side, report.order);
     }
 
     int orders() {
@@ -402,21 +419,43 @@ final class OrderTable {
         }
         long key = old != NONE ? rows.keyB(old) : find(account, id) == NONE ? id : twinKey(id, pair);
         int row = put(account, key, id, state.label());
+        long seen = firstTrade << 1 | (mayTake ? 1 : 0);
         current.set(row);
+        setTerms(row, pair, side, state, firstName, seen);
+        rows.set(row, LISTED_AT, listedAt);
+        if (isReported(account, key)
+                && listedAt == 0
+                && pair == reported.pair
+                && side == reported.side
+                && state.equals(reported.order)) {
+            sessionStore
+                    .begin(SessionStoreRecord.REPORTED_ROW)
+                    .varint(firstName)
+                    .varint(seen);
+            sessionStore.finish();
+        } else {
+            log(row);
+        }
+        if (renamed) {
+            names.retireAlias(account, oldLabelId, id);
+            putAlias(account, state.label(), id);
+        }
+    }
+
+    private void setTerms(int row, int pair, Side side, OrderState state, long firstName, long seen) {
         long fields = rows.edit(row);
         setField(fields, MARKET, marketOf(pair, side));
         setField(fields, PRICE, state.price());
         setField(fields, TOTAL, state.total());
         setField(fields, FILLED, state.filled());
         setField(fields, VALUE, state.valueOrStopPrice());
-        setField(fields, LISTED_AT, listedAt);
+        setField(fields, LISTED_AT, 0);
         setField(fields, FIRST_NAME, firstName);
-        setField(fields, SEEN, firstTrade << 1 | (mayTake ? 1 : 0));
-        log(row);
-        if (renamed) {
-            names.retireAlias(account, oldLabelId, id);
-            putAlias(account, state.label(), id);
-        }
+        setField(fields, SEEN, seen);
+    }
+
+    private boolean isReported(long account, long key) {
+        return baseline != null && key == reported.orderId && account == reported.account;
     }
 
     /** Releases before 0.6.0 kept no value for a plain order's fills, but its row has one if it has had all those before this. */
@@ -469,7 +508,14 @@ final class OrderTable {
     }
 
     private void remove(int row) {
-        sessionStore.begin(SessionStoreRecord.ROW_GONE).varint(rows.keyA(row)).varint(rows.keyB(row));
+        if (isReported(rows.keyA(row), rows.keyB(row))) {
+            sessionStore.begin(SessionStoreRecord.REPORTED_ROW_GONE);
+        } else {
+            sessionStore
+                    .begin(SessionStoreRecord.ROW_GONE)
+                    .varint(rows.keyA(row))
+                    .varint(rows.keyB(row));
+        }
         sessionStore.finish();
         drop(row);
     }
@@ -477,7 +523,8 @@ final class OrderTable {
     /** For the message of this MsgSeqNum. The order must not reach the funds log before the session store's present end. */
     void putSent(Request order, String label, long seq) {
         int row = findSent(order.account, order.clientOrderId);
-        if (row == NONE) {
+        boolean isNew = row == NONE;
+        if (isNew) {
             row = insertSent(order.account, order.clientOrderId, label);
             rows.set(row, ACCEPTED_AT, NEVER);
         }
@@ -489,7 +536,14 @@ final class OrderTable {
         setField(fields, MARKET, marketOf(order.pair, order.side));
         setField(fields, TOTAL, order.quantity);
         setField(fields, SEEN, order.tif == TimeInForce.POST_ONLY ? 0 : 1);
-        logSent(row);
+        // Only an earlier release's order has an id that its label does not give.
+        if (baseline != null && isNew && order.clientOrderId < TextIds.WIDE) {
+            Encoder out = sessionStore.begin(SessionStoreRecord.SHORT_ORDER_SENT);
+            Baseline.writeText(label, baseline.label(), out.varint(order.account));
+            sessionStore.finish();
+        } else {
+            logSent(row);
+        }
     }
 
     /** For a message that was {@linkplain #putSent put}. Its order may have been reported since, and another sent with its id. */
@@ -664,11 +718,17 @@ final class OrderTable {
             case GRADUAL_RESTATEMENT -> clearInFlight();
             case ROW -> loadRow(in.varint(), in.varint(), in, format);
             case ROW_GONE -> loadGone(in.varint(), in.varint());
-            case ORDER_SENT -> {
+            case REPORTED_ROW -> {
+                int row = put(reported.account, reported.orderId, reported.orderId, reported.order.label());
+                setTerms(row, reported.pair, reported.side, reported.order, in.varint(), in.varint());
+            }
+            case REPORTED_ROW_GONE -> loadGone(reported.account, reported.orderId);
+            case ORDER_SENT ->
+                loadSent(in.varint(), in.varint(), in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+            case SHORT_ORDER_SENT -> {
                 long account = in.varint();
-                long id = in.varint();
-                drop(findSent(account, id));
-                insertSent(account, id, in.hasRemaining() ? RequestOptions.readLabel(in) : "");
+                String label = Baseline.readText(requireNonNull(baseline).label(), in);
+                loadSent(account, Ids.of(label), label);
             }
             case SENT_ORDER_GONE -> drop(findSent(in.varint(), in.varint()));
             case NAME -> names.loadTransient(in);
@@ -691,6 +751,11 @@ final class OrderTable {
         for (int field = 1; field < terms.length; field++) {
             rows.set(row, field, terms[field]);
         }
+    }
+
+    private void loadSent(long account, long id, String label) {
+        drop(findSent(account, id));
+        insertSent(account, id, label);
     }
 
     private void loadGone(long account, long key) {

@@ -3,7 +3,6 @@ package kestrel.fix;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.netty.buffer.ByteBuf;
 import kestrel.fix.wire.Wire;
-import kestrel.protocol.Decoder;
 
 /** Sends what is durable on the session store, as fast as the socket takes it. A resend reads the same session store again. */
 final class Outbound {
@@ -18,9 +17,7 @@ final class Outbound {
     private final Logon logon;
     private final SessionStore sessionStore;
     private final Delivery delivery;
-    private final Decoder record = new Decoder();
-    private final Execution execution = new Execution();
-    private long position;
+    private final StoreReader unsent;
     private long sentSeq;
     /** The number of the next message to send for the first time. */
     private long nextSeq;
@@ -28,7 +25,7 @@ final class Outbound {
     // A resend: the next number owed, the last, and how far the search for them has come.
     private long owedSeq = 1;
     private long lastOwedSeq;
-    private long resendPosition;
+    private final StoreReader resent;
     private long afterLogonSeq;
     private long resentMessages;
 
@@ -40,11 +37,12 @@ final class Outbound {
         sessionStore = store.sessionStore;
         delivery = store.delivery;
         nextSeq = firstSeq;
-        position = sessionStore.end();
+        unsent = new StoreReader(sessionStore, sessionStore.end());
+        resent = new StoreReader(sessionStore, sessionStore.start());
     }
 
     long position() {
-        return position;
+        return unsent.position();
     }
 
     long sentSeq() {
@@ -57,11 +55,10 @@ final class Outbound {
 
     /** For when the stored messages have been written again, from the session store's start. Not for use during a resend. */
     void onMoved() {
-        Decoder in = new Decoder();
-        position = sessionStore.start();
-        for (long next; position < sessionStore.end(); position = next) {
-            next = sessionStore.read(position, in);
-            if (sessionStore.kindAt(position).isMessage() && in.varint() >= nextSeq) {
+        unsent.moveTo(sessionStore.start());
+        while (unsent.next()) {
+            if (unsent.kind.isMessage() && unsent.seq >= nextSeq) {
+                unsent.moveTo(unsent.recordStart());
                 return;
             }
         }
@@ -72,7 +69,7 @@ final class Outbound {
     }
 
     boolean isDone() {
-        return position == sessionStore.end() && !isResending();
+        return position() == sessionStore.end() && !isResending();
     }
 
     /** An end of zero means all. A request made during a resend widens it. */
@@ -82,7 +79,7 @@ final class Outbound {
             boolean widen = isResending();
             lastOwedSeq = widen ? Math.max(lastOwedSeq, last) : last;
             owedSeq = widen ? Math.min(owedSeq, first) : first;
-            resendPosition = sessionStore.start();
+            resent.moveTo(sessionStore.start());
         }
     }
 
@@ -95,7 +92,7 @@ final class Outbound {
     boolean pump() {
         ClientSocket socket = connection.socket;
         // Only what has been sent is confirmed, so a trim that passes this place takes no message with it.
-        position = Math.max(position, sessionStore.start());
+        unsent.moveTo(Math.max(position(), sessionStore.start()));
         for (int left = WRITES_PER_TURN; left > 0 && hasWork() && socket.isWritable(); left--) {
             write(socket);
         }
@@ -116,7 +113,7 @@ final class Outbound {
     }
 
     private boolean hasWork() {
-        return isResending() || position < sessionStore.durable();
+        return isResending() || position() < sessionStore.durable();
     }
 
     boolean isResending() {
@@ -124,13 +121,11 @@ final class Outbound {
     }
 
     private void sendNext(ByteBuf out, long nowMillis) {
-        SessionStoreRecord kind = sessionStore.kindAt(position);
-        position = sessionStore.read(position, record);
-        if (kind.isMessage()) {
-            sentSeq = record.varint();
+        if (unsent.next() && unsent.kind.isMessage()) {
+            sentSeq = unsent.seq;
             nextSeq = sentSeq + 1;
             delivery.onSent(sentSeq);
-            render(kind, sentSeq, false, out, nowMillis);
+            render(unsent, false, out, nowMillis);
             if (afterLogonSeq != 0) {
                 resend(afterLogonSeq, 0);
                 afterLogonSeq = 0;
@@ -139,20 +134,19 @@ final class Outbound {
     }
 
     private void resendNext(ByteBuf out, long nowMillis) {
-        resendPosition = Math.max(resendPosition, sessionStore.start());
-        if (resendPosition >= position) {
+        resent.moveTo(Math.max(resent.position(), sessionStore.start()));
+        if (resent.position() >= position() || !resent.next()) {
             fillGap(lastOwedSeq + 1, out, nowMillis);
             return;
         }
-        SessionStoreRecord kind = sessionStore.kindAt(resendPosition);
-        resendPosition = sessionStore.read(resendPosition, record);
-        long seq = kind.isMessage() && kind != SessionStoreRecord.SESSION_MESSAGE ? record.varint() : 0;
+        long seq = resent.kind.isMessage() && resent.kind != SessionStoreRecord.SESSION_MESSAGE ? resent.seq : 0;
         if (seq >= owedSeq) {
             fillGap(Math.min(seq, lastOwedSeq + 1), out, nowMillis);
             if (isResending()) {
                 resentMessages++;
                 delivery.onResent(owedSeq, owedSeq);
-                render(kind, owedSeq++, true, out, nowMillis);
+                render(resent, true, out, nowMillis);
+                owedSeq++;
             }
         }
     }
@@ -167,22 +161,22 @@ final class Outbound {
         }
     }
 
-    private void render(SessionStoreRecord kind, long seq, boolean again, ByteBuf out, long nowMillis) {
-        long madeMillis = record.varint();
-        String type = kind == SessionStoreRecord.EXECUTION ? "8" : record.text();
-        Wire wire = connection.wire.begin(logon.venue(), logon.firm(), type, seq, nowMillis);
+    private void render(StoreReader message, boolean again, ByteBuf out, long nowMillis) {
+        long madeMillis = message.madeMillis;
+        boolean isReport = message.kind == SessionStoreRecord.EXECUTION;
+        String type = isReport ? "8" : message.fields.text();
+        Wire wire = connection.wire.begin(logon.venue(), logon.firm(), type, message.seq, nowMillis);
         if (again) {
             // Another gateway's clock may have been ahead, and engines reject a message first sent in the future.
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, Math.min(madeMillis, nowMillis));
         }
-        if (kind == SessionStoreRecord.EXECUTION) {
-            execution.read(record, madeMillis);
-            execution.render(wire, context.markets(), madeMillis);
+        if (isReport) {
+            message.execution().render(wire, context.markets(), madeMillis);
             if (logon.isDropCopy()) {
                 wire.put(FIX44Tags.CopyMsgIndicator, 'Y');
             }
         } else {
-            PlainMessage.render(record, wire);
+            PlainMessage.render(message.fields, wire);
         }
         wire.end(out);
     }

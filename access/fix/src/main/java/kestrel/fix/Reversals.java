@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import kestrel.client.Report;
-import kestrel.protocol.Decoder;
 import kestrel.protocol.OrderState;
 import kestrel.protocol.funds.Fate;
 
@@ -174,20 +173,12 @@ final class Reversals {
 
     private Inquiry search(Report reversal) {
         Inquiry inquiry = new Inquiry(reversal.copy());
-        SessionStore sessionStore = store.sessionStore;
-        Decoder in = new Decoder();
-        for (long at = sessionStore.start(); at < sessionStore.end(); ) {
-            SessionStoreRecord kind = sessionStore.kindAt(at);
-            at = sessionStore.read(at, in);
-            if (!kind.isMessage()) {
-                continue;
+        for (StoreReader record = new StoreReader(store.sessionStore, store.sessionStore.start()); record.next(); ) {
+            if (record.kind.isMessage()) {
+                inquiry.firstMillis = Math.min(inquiry.firstMillis, record.madeMillis);
             }
-            in.varint();
-            long madeMillis = in.varint();
-            inquiry.firstMillis = Math.min(inquiry.firstMillis, madeMillis);
-            if (kind == SessionStoreRecord.EXECUTION) {
-                execution.read(in, madeMillis);
-                inquiry.order.onReport(execution);
+            if (record.kind == SessionStoreRecord.EXECUTION) {
+                inquiry.order.onReport(record.execution());
             }
         }
         return inquiry;

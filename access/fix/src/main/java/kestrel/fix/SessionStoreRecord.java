@@ -40,7 +40,20 @@ enum SessionStoreRecord {
     /** As a restatement, but the rows of the {@link OrderTable} stand, and are written again a few in each block. */
     GRADUAL_RESTATEMENT,
     /** They all have been, so the session store may start at that restatement. */
-    ROWS_RESTATED;
+    ROWS_RESTATED,
+
+    // The rest are written only once the venue has the rules of 0.7.0, since a gateway of 0.6.0 cannot load them.
+
+    /** A {@link StoreReader.Baseline}. One comes before the first short record after each restatement, and of each connection. */
+    BASELINE,
+    /** As {@link #EXECUTION}, with its number, its time and its texts as differences from the baseline. */
+    SHORT_EXECUTION,
+    /** As {@link #ORDER_SENT}, with the label as a difference from the baseline's, and without the id, which the label gives. */
+    SHORT_ORDER_SENT,
+    /** As {@link #ROW}, for the order as the last report showed it. It has only the fields that a report lacks. */
+    REPORTED_ROW,
+    /** As {@link #ROW_GONE}, for the order of the last report. */
+    REPORTED_ROW_GONE;
 
     boolean isMessage() {
         return this == SESSION_MESSAGE || this == NOTICE || this == EXECUTION;

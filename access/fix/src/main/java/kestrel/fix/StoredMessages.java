@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import kestrel.protocol.Decoder;
 import kestrel.protocol.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class StoredMessages {
     /** Messages are moved if the session store is at least this many times as long as they are. */
     private static final int SPARSE = 4;
 
-    /** A message's record, from after its MsgSeqNum. */
+    /** A message's record in the form that needs no baseline, from after its MsgSeqNum. */
     record Copy(SessionStoreRecord kind, long seq, Encoder rest) {
         /** Null for one that means nothing under other numbers. */
         @Nullable
@@ -122,15 +121,13 @@ final class StoredMessages {
     /** The number of the first message that must stay, or zero if moving those would not pay. */
     long firstToMove(long confirmedSeq, long nextSeq) {
         long left = messageBytes - marks.element().messageBytes;
-        Decoder in = new Decoder();
-        for (long at = sessionStore.start(), next; at < sessionStore.end(); at = next) {
-            next = sessionStore.read(at, in);
-            if (sessionStore.kindAt(at).isMessage()) {
-                long seq = in.varint();
-                if (seq > confirmedSeq || left - (next - at) < historyBytes()) {
-                    return left * SPARSE <= sessionStore.length() ? seq : 0;
+        for (StoreReader record = new StoreReader(sessionStore, sessionStore.start()); record.next(); ) {
+            if (record.kind.isMessage()) {
+                long bytes = record.position() - record.recordStart();
+                if (record.seq > confirmedSeq || left - bytes < historyBytes()) {
+                    return left * SPARSE <= sessionStore.length() ? record.seq : 0;
                 }
-                left -= next - at;
+                left -= bytes;
             }
         }
         return nextSeq;
@@ -138,14 +135,18 @@ final class StoredMessages {
 
     List<Copy> copy(LongPredicate bySeq) {
         List<Copy> copies = new ArrayList<>();
-        Decoder in = new Decoder();
-        for (long at = sessionStore.start(); at < sessionStore.end(); ) {
-            SessionStoreRecord kind = sessionStore.kindAt(at);
-            at = sessionStore.read(at, in);
-            long seq = kind.isMessage() ? in.varint() : 0;
-            if (seq != 0 && bySeq.test(seq)) {
-                copies.add(new Copy(kind, seq, new Encoder(0).raw(in)));
+        Encoder rest = new Encoder();
+        for (StoreReader record = new StoreReader(sessionStore, sessionStore.start()); record.next(); ) {
+            if (!record.kind.isMessage() || !bySeq.test(record.seq)) {
+                continue;
             }
+            rest.clear().varint(record.madeMillis);
+            if (record.kind == SessionStoreRecord.EXECUTION) {
+                record.execution().write(rest, record.madeMillis, null);
+            } else {
+                rest.raw(record.fields);
+            }
+            copies.add(new Copy(record.kind, record.seq, new Encoder(0).raw(rest)));
         }
         return copies;
     }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static kestrel.state.RecordTable.NONE;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import java.util.List;
+import java.util.stream.Stream;
 import kestrel.client.Event;
 import kestrel.client.Report;
 import kestrel.protocol.Action;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Executions {
     private static final long NO_REPORT = -1;
+    private static final List<String> OUTCOMES =
+            Stream.of(Outcome.values()).map(Words::of).toList();
 
     private final MessageStore store;
     private final OrderTable orders;
@@ -277,7 +281,7 @@ final class Executions {
         execution.start(status, done.account, done.clientOrderId, done.pair, side, state).status = status;
         if (outcome != Outcome.FILLED) {
             execution.origClOrdId = before;
-            execution.reason = Words.of(done.removal != null ? done.removal : outcome);
+            execution.reason = done.removal != null ? Words.of(done.removal) : OUTCOMES.get(outcome.ordinal());
             send(done);
         } else if (state.total() == 0 && state.filled() > 0) {
             execution.type = ExecTypeValues.Restated;

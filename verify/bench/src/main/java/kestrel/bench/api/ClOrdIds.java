@@ -14,8 +14,7 @@ import org.agrona.collections.LongArrayList;
 public final class ClOrdIds {
     private static final int ID_DIGITS = 16;
     private static final int LEAST_DISTANCE_DIGITS = 3;
-    private static final byte[] DIGITS = {'0', '1', '2', '3', '4', '5', '6', '7', '8', '9', 'a', 'b', 'c', 'd', 'e', 'f'
-    };
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private final TextBuffer text = new TextBuffer(Long.SIZE);
 
@@ -80,9 +79,14 @@ public final class ClOrdIds {
         return TextIds.narrow(TextIds.hash(text.array(), 0, text.size()));
     }
 
+    /** The value's lowest digits, eight at a time. */
     private static void hex(TextBuffer to, long value, int digits) {
-        for (int shift = 4 * (digits - 1); shift >= 0; shift -= 4) {
-            to.put(DIGITS[(int) (value >>> shift) & 0xF]);
+        if (digits > Long.BYTES) {
+            hex(to, value >>> Integer.SIZE, digits - Long.BYTES);
         }
+        long nibbles = Long.reverseBytes(Long.expand(value, EACH_BYTE * 0xF));
+        long letters = ((nibbles + EACH_BYTE * 6) >>> 4) & EACH_BYTE;
+        long eight = nibbles + EACH_BYTE * '0' + letters * ('a' - '9' - 1);
+        to.packed(eight >>> (Math.max(0, Long.BYTES - digits) * Byte.SIZE));
     }
 }

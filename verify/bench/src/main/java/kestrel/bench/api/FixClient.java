@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import kestrel.bench.api.OpenRequests.Open;
 import kestrel.client.Markets;
@@ -57,6 +58,12 @@ final class FixClient implements ApiClient {
     private final CompletableFuture<Boolean> whenReady = new CompletableFuture<>();
     private final Map<String, CompletableFuture<Boolean>> syncs = new LinkedHashMap<>();
     private final Future<?> ticker;
+
+    /** Gives the values of {@link #received}. */
+    private final IntFunction<@Nullable CharSequence> valueOf = this::valueOf;
+
+    private final Runnable flush = this::flush;
+    private @Nullable Fields received;
     private @Nullable Channel channel;
     private @Nullable ByteBuf batch;
     private String state = "connecting";
@@ -215,10 +222,14 @@ final class FixClient implements ApiClient {
         }
     }
 
+    private @Nullable CharSequence valueOf(int tag) {
+        return received != null && received.has(tag) ? received.value(tag) : null;
+    }
+
     private void onExpected(Fields message, char type) {
+        received = message;
         switch (type) {
-            case FIX44MsgTypes.ExecutionReport, FIX44MsgTypes.OrderCancelReject ->
-                reports.read(type, tag -> message.has(tag) ? message.value(tag) : null);
+            case FIX44MsgTypes.ExecutionReport, FIX44MsgTypes.OrderCancelReject -> reports.read(type, valueOf);
             case FIX44MsgTypes.SequenceReset -> nextIn = message.number(FIX44Tags.NewSeqNo, nextIn, Long.MAX_VALUE);
             case FIX44MsgTypes.TestRequest ->
                 send(begin(FIX44MsgTypes.Heartbeat, nextOut++)
@@ -229,8 +240,7 @@ final class FixClient implements ApiClient {
                     sync.complete(true);
                 }
             }
-            case FIX44MsgTypes.BusinessMessageReject ->
-                reports.readDenialOf(changeThatIsDenied(message), tag -> message.has(tag) ? message.value(tag) : null);
+            case FIX44MsgTypes.BusinessMessageReject -> reports.readDenialOf(changeThatIsDenied(message), valueOf);
             case FIX44MsgTypes.Reject -> throw unexpected(message);
             default -> {}
         }
@@ -291,13 +301,13 @@ final class FixClient implements ApiClient {
     private void write(Sent sent, boolean again) {
         Request request = sent.open.request;
         Markets markets = entrance.markets;
-        char type = switch (request.action) {
-            case NEW -> FIX44MsgTypes.NewOrderSingle;
-            case CANCEL -> FIX44MsgTypes.OrderCancelRequest;
-            case REPLACE -> FIX44MsgTypes.OrderCancelReplaceRequest;
+        String type = switch (request.action) {
+            case NEW -> "D";
+            case CANCEL -> "F";
+            case REPLACE -> "G";
             default -> throw new IllegalArgumentException("the FIX client does not send " + request.action);
         };
-        begin(type, sent.seq);
+        wire.begin(name, Kestrel.TRADING_COMP_ID, type, sent.seq, again ? System.currentTimeMillis() : sent.millis);
         if (again) {
             wire.put(FIX44Tags.PossDupFlag, 'Y').putTime(FIX44Tags.OrigSendingTime, sent.millis);
         }
@@ -339,7 +349,7 @@ final class FixClient implements ApiClient {
     private void send(Wire message) {
         if (batch == null) {
             batch = requireNonNull(channel).alloc().ioBuffer(4096);
-            seat.endOfTurn().execute(this::flush);
+            seat.endOfTurn().execute(flush);
         }
         message.end(batch);
         if (batch.readableBytes() >= BYTES_PER_WRITE) {

@@ -1,7 +1,5 @@
 package kestrel.bench.api;
 
-import static java.util.Objects.requireNonNull;
-
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.Locale;
@@ -10,6 +8,7 @@ import java.util.function.IntFunction;
 import kestrel.client.Event;
 import kestrel.client.Markets;
 import kestrel.client.Report;
+import kestrel.fix.wire.Fields;
 import kestrel.protocol.Outcome;
 import kestrel.protocol.Reason;
 import kestrel.protocol.Removal;
@@ -128,7 +127,9 @@ public final class FixReports {
     }
 
     private void end(long order, Side side, char status) {
-        String word = status == '2' ? "FILLED" : word();
+        String word = status == '2'
+                ? "FILLED"
+                : CharSequence.compare(get(FIX44Tags.Text), "cancelled") == 0 ? "CANCELLED" : word();
         Report done = event(Event.DONE, order, side);
         boolean removed = word.equals("MASS_CANCEL") || word.equals("DISCONNECT") || word.equals("OPERATOR");
         done.removal = removed ? Removal.valueOf(word) : word.equals("EXPIRY") ? Removal.EXPIRY : null;
@@ -205,10 +206,18 @@ public final class FixReports {
 
     private long number(int tag) {
         CharSequence text = get(tag);
-        return Long.parseLong(text, 0, text.length(), 10);
+        long number = Fields.parse(text);
+        if (number < 0) {
+            throw new IllegalStateException("tag " + tag + " of a report is no number: " + text);
+        }
+        return number;
     }
 
     private CharSequence get(int tag) {
-        return requireNonNull(message.apply(tag), () -> "a report lacks tag " + tag);
+        CharSequence value = message.apply(tag);
+        if (value == null) {
+            throw new IllegalStateException("a report lacks tag " + tag);
+        }
+        return value;
     }
 }

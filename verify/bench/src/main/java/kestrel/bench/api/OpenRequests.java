@@ -35,7 +35,18 @@ final class OpenRequests {
         }
     }
 
-    record Id(long account, long clientOrderId) {}
+    record Id(long account, long clientOrderId) {
+        /** Ids are counted, so the open requests lie together in the table, however large a backlog has made it. */
+        @Override
+        public int hashCode() {
+            return (int) clientOrderId;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Id id && id.clientOrderId == clientOrderId && id.account == account;
+        }
+    }
 
     private final Map<Id, Open> open = new LinkedHashMap<>();
     private final ReportListener listener;

@@ -1,8 +1,9 @@
 package kestrel.checker;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
@@ -18,11 +19,11 @@ import kestrel.checker.recording.Varints;
  * <p>A chunk is the time up to which the recording is complete (8 bytes), then records. A record is its route and whether the
  * tick has moved (1 byte), then the microseconds since the record before as a varint, and its {@link Packing}.
  */
-public final class Recording {
+public final class Recording implements AutoCloseable {
     public static final int CHUNK_BYTES = 1 << 20;
 
-    /** Divides evenly among most numbers of checking threads. */
-    static final int ROUTES = 120;
+    /** One for the first pair, and 120, which divide evenly among most numbers of checking threads. */
+    static final int ROUTES = 121;
 
     static final int TICK_MOVED = 0x80;
 
@@ -32,10 +33,7 @@ public final class Recording {
 
     private final History history;
     private final LongSupplier clockMicros;
-    private final long maxChunks;
-    private final ArrayDeque<ByteBuffer> sealed = new ArrayDeque<>();
-    /** Chunks are reused, since allocating large arrays stalled every sender for a tenth of a second. */
-    private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
+    private final ChunkQueue sealed;
 
     private ByteBuffer open = ByteBuffer.allocate(CHUNK_BYTES).position(Long.BYTES);
     private final Packing packing = new Packing();
@@ -49,11 +47,12 @@ public final class Recording {
      *
      * @param number differs among the recordings of a run
      * @param clockMicros positive, and the same on all machines to well within the time of a request
-     * @param maxBytes recording fails once this much is waiting to be taken
+     * @param maxBytes recording fails once this much is waiting in memory
+     * @param folder for what {@link #spill} moves out of memory
      */
-    public Recording(int number, LongSupplier clockMicros, long maxBytes) {
+    public Recording(int number, LongSupplier clockMicros, long maxBytes, Path folder) {
         this.clockMicros = clockMicros;
-        maxChunks = maxBytes / CHUNK_BYTES;
+        sealed = new ChunkQueue(folder, maxBytes / CHUNK_BYTES);
         Sink[] routes = new Sink[ROUTES];
         Arrays.setAll(routes, route -> (Sink) (words, at) -> write(route, words, at));
         // Tokens come from this clock, and must not meet another recording's.
@@ -67,18 +66,27 @@ public final class Recording {
     /** Gives the next chunk and its length. The bytes are valid only during the call. Any one thread may call it. */
     @SuppressWarnings("ByteBufferBackingArray") // every chunk has an array of its own
     public void take(ObjIntConsumer<byte[]> taker) {
-        ByteBuffer chunk;
-        synchronized (this) {
-            if (sealed.isEmpty()) {
+        ByteBuffer chunk = sealed.poll();
+        if (chunk == null) {
+            synchronized (this) {
                 seal(ended ? ENDED : nowMicros());
             }
-            chunk = sealed.remove();
+            chunk = Objects.requireNonNull(sealed.poll());
         }
         int end = chunk.arrayOffset() + chunk.position();
         taker.accept(chunk.array(), end);
-        synchronized (this) {
-            free.add(chunk);
-        }
+        sealed.recycle(chunk);
+    }
+
+    /** Moves a piece of any backlog to disk, and returns whether it did. Call it often, but not from the recording thread. */
+    public boolean spill() {
+        return sealed.spill();
+    }
+
+    /** Deletes what is on disk. */
+    @Override
+    public void close() {
+        sealed.close();
     }
 
     /** Nothing more is recorded. */
@@ -102,9 +110,6 @@ public final class Recording {
         recordMicros = nowMicros;
         packing.pack(words, at, open);
         if (open.remaining() < Packing.MAX_RECORD_BYTES) {
-            if (sealed.size() >= maxChunks) {
-                throw new IllegalStateException("the checker has fallen further behind than this machine can remember");
-            }
             seal(nowMicros);
         }
     }
@@ -117,6 +122,6 @@ public final class Recording {
     private void seal(long throughMicros) {
         sealedMicros = throughMicros;
         sealed.add(open.putLong(0, throughMicros));
-        open = (free.isEmpty() ? ByteBuffer.allocate(CHUNK_BYTES) : free.removeLast()).position(Long.BYTES);
+        open = sealed.emptyChunk().position(Long.BYTES);
     }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import kestrel.checker.recording.Header;
 import kestrel.checker.recording.Packing;
+import kestrel.checker.recording.Recorder;
 import kestrel.checker.recording.Sink;
 import kestrel.checker.recording.Varints;
 
@@ -78,7 +79,7 @@ public final class RecordingMerger {
             packing.unpack(chunk, words);
             words[Header.TICK] = route >= Recording.TICK_MOVED ? clock.incrementAndGet() : clock.get();
 
-            stages[route % Recording.TICK_MOVED % stages.length].accept(words, 0);
+            stages[Recorder.stageOf(route % Recording.TICK_MOVED, stages.length)].accept(words, 0);
         }
     }
 }

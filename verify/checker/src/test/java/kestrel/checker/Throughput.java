@@ -1,18 +1,28 @@
 package kestrel.checker;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Measures the checker on a correct history: 2 million accounts, 400 pairs, a fifth of the requests on one pair, and half
  * from ten accounts. Each recording thread owns some pairs, and answers a request a thousand requests after sending it.
- * Arguments: checker threads (0 for the direct form), recording threads, requests, resting orders.
+ * Arguments: checker threads (0 for the direct form), recording threads, requests, resting orders. With a fifth, {@code merged},
+ * the histories go through recordings on disk and a merger, as those of generators do. It also prints the busiest threads' processor time.
  */
 final class Throughput {
     private static final int ACCOUNTS = 2_000_000;
     private static final int PAIRS = 400;
     private static final int ASSETS = 5;
     private static final int IN_FLIGHT = 1_000;
+    private static final long MERGED_RATE = 2_000_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final History history;
     private final int thread;
@@ -43,11 +53,25 @@ final class Throughput {
                 funding.funded(1 + row / ASSETS, (int) (row % ASSETS), 1L << 40);
             }
             long start = System.nanoTime();
-            IntStream.range(0, threads)
-                    .parallel()
-                    .forEach(thread -> new Throughput(checker.newHistory(), thread, threads, resting / threads)
-                            .run(requests / threads));
+            if (arguments.length > 4) {
+                List<Recording> recordings = record(threads, requests, resting);
+                start = System.nanoTime();
+                long before = THREADS.getCurrentThreadCpuTime();
+                ((ParallelChecker) checker)
+                        .newMerger()
+                        .merge(recordings.stream()
+                                .<Supplier<byte[]>>map(recording -> () -> nextChunk(recording))
+                                .toList());
+                System.out.printf("merger: %d ns a request%n", (THREADS.getCurrentThreadCpuTime() - before) / requests);
+                recordings.forEach(Recording::close);
+            } else {
+                IntStream.range(0, threads)
+                        .parallel()
+                        .forEach(thread -> new Throughput(checker.newHistory(), thread, threads, resting / threads)
+                                .run(requests / threads));
+            }
             long recorded = System.nanoTime();
+            printBusiestThreads(requests);
             FinalState state = checker.finish();
             long checked = System.nanoTime();
             System.gc();
@@ -62,14 +86,53 @@ final class Throughput {
         }
     }
 
+    static byte[] nextChunk(Recording recording) {
+        List<byte[]> taken = new ArrayList<>();
+        recording.take((chunk, length) -> taken.add(Arrays.copyOf(chunk, length)));
+        return taken.getFirst();
+    }
+
+    /** On a clock by which all of them together send {@link #MERGED_RATE} requests a second. */
+    private static List<Recording> record(int threads, long requests, int resting) {
+        Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+        return IntStream.range(0, threads)
+                .parallel()
+                .mapToObj(thread -> {
+                    long[] step = {0};
+                    Recording recording = new Recording(
+                            thread, () -> 1 + step[0] * threads * 1_000_000 / MERGED_RATE, 64 << 20, folder);
+                    Throughput sender = new Throughput(recording.history(), thread, threads, resting / threads);
+                    for (; step[0] < requests / threads + IN_FLIGHT; step[0]++) {
+                        sender.step(step[0], requests / threads);
+                        recording.spill();
+                    }
+                    recording.end();
+                    return recording;
+                })
+                .toList();
+    }
+
+    private static void printBusiestThreads(long requests) {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("checker"))
+                .map(thread -> Map.entry(thread.getName(), THREADS.getThreadCpuTime(thread.threadId()) / requests))
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(4)
+                .forEach(each -> System.out.printf("%s: %d ns a request%n", each.getKey(), each.getValue()));
+    }
+
     private void run(long requests) {
         for (long step = 0; step < requests + IN_FLIGHT; step++) {
-            if (step < requests) {
-                act(step, true);
-            }
-            if (step >= IN_FLIGHT) {
-                act(step - IN_FLIGHT, false);
-            }
+            step(step, requests);
+        }
+    }
+
+    private void step(long step, long requests) {
+        if (step < requests) {
+            act(step, true);
+        }
+        if (step >= IN_FLIGHT) {
+            act(step - IN_FLIGHT, false);
         }
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 /** One machine's share of a run's load. It stops when the run ends, or when its director is lost. */
 public final class Generator {
     private static final Duration REDIAL = Duration.ofMillis(200);
+    private static final Duration SPILL_GAP = Duration.ofMillis(50);
 
     private final Target target;
     private final Origin origin;
     private final List<Recording> recordings = new CopyOnWriteArrayList<>();
     private @Nullable Load load;
     private int firstThread;
+    private volatile boolean hasEnded;
 
     /** The director's clock less this machine's. */
     private volatile long offsetNanos;
@@ -57,6 +60,7 @@ public final class Generator {
             control.patience(Duration.ZERO);
             record.patience(Fleet.GATHERING.plus(Fleet.SILENCE));
             Thread.ofPlatform().name("record").daemon().start(() -> generator.serveRecord(record, control));
+            Thread.ofPlatform().name("spill").daemon().start(() -> generator.spillRecord(control));
             control.serve(generator::obey);
         } catch (IOException e) {
             throw new CommandException("lost the bench at " + director + ": " + e, e);
@@ -64,6 +68,7 @@ public final class Generator {
             if (generator.load != null) {
                 generator.load.close();
             }
+            generator.hasEnded = true;
         }
     }
 
@@ -96,6 +101,21 @@ public final class Generator {
             });
         } catch (IOException _) {
             control.close();
+        }
+    }
+
+    private void spillRecord(Line control) {
+        try {
+            while (!hasEnded) {
+                if (recordings.stream().filter(Recording::spill).count() == 0) {
+                    LockSupport.parkNanos(SPILL_GAP.toNanos());
+                }
+            }
+        } catch (UncheckedIOException e) {
+            Progress.say(String.valueOf(e.getMessage()));
+            control.close();
+        } finally {
+            recordings.forEach(Recording::close);
         }
     }
 
@@ -152,7 +172,8 @@ public final class Generator {
         Recording recording = new Recording(
                 firstThread + recordings.size(),
                 () -> (System.nanoTime() + offsetNanos - epochNanos) / 1000,
-                Runtime.getRuntime().maxMemory() / 4);
+                Runtime.getRuntime().maxMemory() / 4,
+                Path.of(System.getProperty("java.io.tmpdir")));
         recordings.add(recording);
         return recording;
     }

@@ -25,6 +25,8 @@ import kestrel.checker.TimeInForce;
  * and every check gives the venue the benefit of that doubt. Reads and transfers always move the clock.
  */
 public final class Recorder implements History {
+    private static final int STAGES_TO_SPARE_ONE = 5;
+
     private final long[] words = new long[Packing.MAX_RECORD_WORDS];
     private final Sink[] stages;
     private final AtomicLong clock;
@@ -42,6 +44,14 @@ public final class Recorder implements History {
         this.stages = stages;
         this.clock = clock;
         this.recordsPerTick = recordsPerTick;
+    }
+
+    /** A pair cannot be divided, and the first has about a fifth of the traffic. So among five stages or more it has one to itself. */
+    public static int stageOf(int route, int stages) {
+        if (stages < STAGES_TO_SPARE_ONE) {
+            return Math.floorMod(route, stages);
+        }
+        return route == 0 ? 0 : 1 + Math.floorMod(route - 1, stages - 1);
     }
 
     @Override
@@ -379,7 +389,7 @@ public final class Recorder implements History {
 
     private void sendToAll(long header) {
         for (int stage = 0; stage < stages.length; stage++) {
-            send(stage, header);
+            sendTo(stage, header);
         }
     }
 
@@ -391,9 +401,13 @@ public final class Recorder implements History {
     }
 
     private void send(long route, long header) {
+        sendTo(stageOf((int) route, stages.length), header);
+    }
+
+    private void sendTo(int stage, long header) {
         words[0] = header;
         words[Header.TICK] = clock.get();
-        stages[Math.floorMod((int) route, stages.length)].accept(words, 0);
+        stages[stage].accept(words, 0);
         if (++recordsThisTick == recordsPerTick) {
             recordsThisTick = 0;
             clock.incrementAndGet();

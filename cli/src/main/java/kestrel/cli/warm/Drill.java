@@ -22,6 +22,11 @@ final class Drill implements Agent {
     private static final int MAX_OUTSTANDING = 1000;
     private static final long MAX_BEHIND_NANOS = 5_000_000;
 
+    /** A real leader starts with a backlog, so this much traffic is sent at once now and then. */
+    private static final long BURST_NANOS = 100_000_000;
+
+    private static final long BURST_GAP_NANOS = 1_100_000_000;
+
     private final ClientGroup group;
     private final List<Client> clients = new ArrayList<>();
     private final Inspector inspector;
@@ -32,6 +37,7 @@ final class Drill implements Agent {
     private final long lastOwnAccount;
     private @Nullable ApiDrill apis;
     private long startNanos;
+    private long burstAt = Long.MIN_VALUE;
     private long results;
 
     Drill(EventLoop platform, ClusterFolder folder, Listing listing, Script script) {
@@ -77,7 +83,12 @@ final class Drill implements Agent {
 
     private long send(long nowNanos) {
         upheavals.step(nowNanos);
-        startNanos = Math.max(startNanos, nowNanos - MAX_BEHIND_NANOS - day.dueNanos());
+        if (nowNanos >= burstAt) {
+            burstAt = nowNanos + BURST_GAP_NANOS;
+            startNanos = nowNanos - BURST_NANOS - day.dueNanos();
+        } else if (nowNanos >= burstAt - BURST_GAP_NANOS + BURST_NANOS) {
+            startNanos = Math.max(startNanos, nowNanos - MAX_BEHIND_NANOS - day.dueNanos());
+        }
         while (startNanos + day.dueNanos() <= nowNanos) {
             day.next(message);
             if (apis != null && message.request.account > lastOwnAccount) {

@@ -22,6 +22,9 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
     static final int ACCOUNTS = 4000;
 
     private static final int PAIRS = 32;
+    /** No multiple of the number of members, so that the breaks go round. */
+    private static final int TERMS_PER_BREAK = 4;
+
     private static final long SEGMENT_BYTES = 1 << 20;
     private static final long SNAPSHOT_INTERVAL_MILLIS = 700;
     /** Cold code on a busy host must not look dead or degraded. */
@@ -67,6 +70,14 @@ record Script(boolean tls, int partitions, long rate, Duration limit, List<Strin
                 .with(Setting.MARK_OUT_MS, 2 * PATIENCE_MILLIS)
                 .with(Setting.SLOW_MARGIN_MS, PATIENCE_MILLIS);
         return plan;
+    }
+
+    /** Members take turns. But one that is its group's only member in the cast leads most terms, since it follows in real life anyway. */
+    String leaderIn(int term, List<String> members) {
+        List<String> played = members.stream().filter(cast::contains).toList();
+        return played.size() == 1 && term % TERMS_PER_BREAK != 0
+                ? played.getFirst()
+                : members.get(term % members.size());
     }
 
     /** The director has no APIs of its own. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.bench.Wait;
@@ -27,7 +26,7 @@ import kestrel.runtime.EventLoop;
  *
  * <p>At a planned start, all of a host's processes warm up together, and count as live only after that. At any other start,
  * real traffic warms what a process runs, but not what a follower will need when it takes the lead. So a follower
- * warms up by itself, once it is live.
+ * warms up by itself, once it is live. It also does so if a planned warm-up was cut short, as on a small machine.
  */
 public final class WarmUp {
     /** On fewer, {@code up} would spend its whole limit. */
@@ -99,12 +98,18 @@ public final class WarmUp {
     /** Warms up a process that has just started, on other threads than its loop's. */
     public static void beside(ClusterFolder folder, String name, EventLoop loop, Node node) {
         Optional<WarmUpRole> offered = WarmUpRole.take(folder, name);
-        if (offered.isPresent()) {
-            node.setWarming(Warming.BEFORE_LIVE);
-            inBackground(node, () -> play(offered.get(), loop, () -> false));
-        } else if (isWanted() && folder.member(name).role() == Role.FUNDS) {
-            inBackground(node, () -> asFollower(folder, loop, node));
+        boolean mayLead = isWanted() && folder.member(name).role() == Role.FUNDS;
+        if (offered.isEmpty() && !mayLead) {
+            return;
         }
+        offered.ifPresent(_ -> node.setWarming(Warming.BEFORE_LIVE));
+        inBackground(node, () -> {
+            LeadingPractice practice = new LeadingPractice();
+            offered.ifPresent(part -> play(part, loop, () -> false, practice));
+            if (mayLead) {
+                untilFitToLead(folder, name, loop, node, practice);
+            }
+        });
     }
 
     /** Lends a client a cluster to send to, unless the host is too small for both. */
@@ -140,40 +145,46 @@ public final class WarmUp {
                 > compilers.size() / 2;
     }
 
-    private static void asFollower(ClusterFolder folder, EventLoop loop, Node node) {
+    /** Returns once the member has led enough, or has had a whole warm-up by itself. */
+    private static void untilFitToLead(
+            ClusterFolder folder, String name, EventLoop loop, Node node, LeadingPractice practice) {
         List<ProcessSpec> here = ThisMachine.members(folder);
         int members = (int)
                 here.stream().filter(member -> member.role() == Role.FUNDS).count();
         if (!fitsFollowers(members, here.size(), cores())) {
             return;
         }
-        node.setWarming(Warming.WHILE_LIVE);
-        ProcessStatus status;
-        do {
-            Wait.until(POLL, () -> false);
-            status = statusOf(node, loop);
-        } while (!status.live());
-        if (!status.leader()) {
-            String name = "funds-0";
-            try (WarmUpCluster throwaway =
-                    new WarmUpCluster(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(name)), true)) {
-                // A leader needs all its cores, and real traffic warms it.
-                play(throwaway.part(name), loop, () -> statusOf(node, loop).leader());
+        while (!practice.isEnough()) {
+            ProcessStatus status = WarmUpNode.statusOf(node, loop);
+            practice.sample(status);
+            node.setWarming(status.leader() ? Warming.NO : Warming.WHILE_LIVE);
+            if (status.live() && !status.leader() && asFollower(folder, name, loop, node, practice)) {
+                return;
             }
+            Wait.until(POLL, () -> false);
         }
     }
 
-    private static ProcessStatus statusOf(Node node, EventLoop loop) {
-        CompletableFuture<ProcessStatus> asked = new CompletableFuture<>();
-        loop.post(() -> asked.complete(node.status()));
-        return asked.join();
+    /** Returns false if the member was elected meanwhile. A leader needs all its cores, and real traffic warms it. */
+    private static boolean asFollower(
+            ClusterFolder folder, String name, EventLoop loop, Node node, LeadingPractice practice) {
+        String role = folder.member(name).roleName() + "-0";
+        BooleanSupplier leads = () -> WarmUpNode.statusOf(node, loop).leader();
+        try (WarmUpCluster throwaway =
+                new WarmUpCluster(script(folder, FOLLOWERS_RATE, FOLLOWERS_LIMIT, List.of(role)), true)) {
+            play(throwaway.part(role), loop, leads, practice);
+        }
+        return !leads.getAsBoolean();
     }
 
-    private static void play(WarmUpRole part, EventLoop loop, BooleanSupplier isNeededElsewhere) {
+    private static void play(
+            WarmUpRole part, EventLoop loop, BooleanSupplier isNeededElsewhere, LeadingPractice practice) {
         long startNanos = System.nanoTime();
-        WarmUpNode.play(part, isNeededElsewhere);
+        WarmUpNode.play(part, isNeededElsewhere, practice::sample);
+        practice.changeMember();
         loop.note("warmed up for "
-                + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms");
+                + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms"
+                + (practice.bytes() == 0 ? "" : ", and has led for " + (practice.bytes() >> 10) + " KiB of log"));
     }
 
     /** Two partitions run all the code that more would. */

@@ -93,14 +93,16 @@ public final class WarmUpDriver {
         loops.add(loop);
         Drill drill = made.join();
         for (int term = 0; !Wait.until(TERM, dismissed::isDone) && System.nanoTime() - endNanos < 0; term++) {
-            int turn = term % ClusterSpec.MEMBERS;
             long results = loop.call(drill::results);
-            if (turn == 0 && isCastQuiet() && results >= LEAST_RESULTS) {
+            if (term % ClusterSpec.MEMBERS == 0 && isCastQuiet() && results >= LEAST_RESULTS) {
                 return;
             }
-            for (int partition = 0; results > 0 && partition < listing.partitions(); partition++) {
-                List<String> members = folder.spec().members(partition);
-                loop.post(() -> drill.handOverTo(members.get(turn), members));
+            if (results > 0) {
+                for (int group : folder.spec().groups()) {
+                    List<String> members = folder.spec().members(group);
+                    String leader = script.leaderIn(term, members);
+                    loop.post(() -> drill.handOverTo(leader, members));
+                }
             }
         }
     }

@@ -3,15 +3,20 @@ package kestrel.cli.warm;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import kestrel.apis.ApiServers;
 import kestrel.bench.Wait;
 import kestrel.cli.gateway.GatewayApis;
 import kestrel.cluster.ClusterFolder;
 import kestrel.cluster.ProcessLock;
 import kestrel.node.Node;
+import kestrel.pipeline.health.ProcessStatus;
 import kestrel.pipeline.spec.Role;
 import kestrel.runtime.EventLoop;
 import kestrel.runtime.LoopThread;
@@ -28,26 +33,36 @@ final class WarmUpNode {
     }
 
     /** Returns when the director has finished or died, or the real process has no time for this any more. */
-    static void play(WarmUpRole part, BooleanSupplier isNeededElsewhere) {
+    static void play(WarmUpRole part, BooleanSupplier isNeededElsewhere, Consumer<ProcessStatus> watcher) {
         part.director().ifPresent(director -> {
             ClusterFolder folder = WarmUpCluster.open(part.throwaway(), director);
             List<ApiServers> apis = new CopyOnWriteArrayList<>();
+            CompletableFuture<Supplier<ProcessStatus>> status = new CompletableFuture<>();
             // The lock tells the director whose compilers to watch, and when the files are free.
             try (ProcessLock _ = folder.lock(part.name());
                     LoopThread _ = start(folder, part.name(), (loop, node) -> {
+                        status.complete(() -> statusOf(node, loop));
                         if (folder.member(part.name()).role() == Role.GATEWAY) {
                             apis.add(GatewayApis.open(folder, part.name(), loop, node, _ -> {}));
                         }
                     })) {
-                Wait.until(
-                        LONGEST,
-                        () -> !director.isAlive()
-                                || !Files.exists(WarmUpDriver.sign(part.throwaway()))
-                                || isNeededElsewhere.getAsBoolean());
+                Wait.until(LONGEST, () -> {
+                    watcher.accept(status.join().get());
+                    return !director.isAlive()
+                            || !Files.exists(WarmUpDriver.sign(part.throwaway()))
+                            || isNeededElsewhere.getAsBoolean();
+                });
             } finally {
                 apis.forEach(ApiServers::close);
             }
         });
+    }
+
+    /** From another thread than the loop's. It throws if the loop has ended. */
+    static ProcessStatus statusOf(Node node, EventLoop loop) {
+        return CompletableFuture.supplyAsync(node::status, loop::post)
+                .orTimeout(LONGEST.toSeconds(), TimeUnit.SECONDS)
+                .join();
     }
 
     private static LoopThread start(ClusterFolder folder, String name, BiConsumer<EventLoop, Node> onStart) {

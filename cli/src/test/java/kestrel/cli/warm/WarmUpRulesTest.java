@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.cli.warm.Compilers.Activity;
 import kestrel.cluster.ClusterFolder;
@@ -31,6 +34,40 @@ class WarmUpRulesTest {
             String host, int members, int processes, int cores, boolean together, boolean followers) {
         assertThat(WarmUp.fitTogether(processes, cores)).as(host).isEqualTo(together);
         assertThat(WarmUp.fitsFollowers(members, processes, cores)).as(host).isEqualTo(followers);
+    }
+
+    @Test
+    void aMemberThatWarmsUpAloneLeadsMostTermsAndThreeShareThem() {
+        List<String> members = List.of("order-0", "order-1", "order-2");
+
+        assertThat(leadersOf(List.of("order-1", "funds-0"), members))
+                .containsAll(members)
+                .filteredOn("order-1"::equals)
+                .hasSize(10);
+        assertThat(leadersOf(members, members)).filteredOn("order-1"::equals).hasSize(4);
+    }
+
+    @Test
+    void onlyWhatAMemberLogsAsTheLeaderIsPractice() {
+        LeadingPractice practice = new LeadingPractice();
+        long enough = LeadingPractice.ENOUGH_BYTES;
+        practice.sample(false, 0);
+        practice.sample(false, 5 * enough);
+        practice.sample(true, 6 * enough);
+        practice.sample(true, 6 * enough + enough / 2);
+        practice.changeMember();
+        practice.sample(true, 100 * enough);
+        assertThat(practice.isEnough()).isFalse();
+
+        practice.sample(true, 100 * enough + enough / 2);
+        assertThat(practice.isEnough()).isTrue();
+    }
+
+    private static List<String> leadersOf(List<String> cast, List<String> members) {
+        Script script = new Script(false, 2, 1, Duration.ZERO, cast);
+        return IntStream.range(0, 12)
+                .mapToObj(term -> script.leaderIn(term, members))
+                .toList();
     }
 
     @Test

@@ -35,6 +35,12 @@ public final class JvmOptions {
             -Dio.netty.jfr.enabled=false
             """.formatted(LIGHT_CACHE);
 
+    private static final String NO_SPECULATION = """
+            # Nor may it guess that a value is never null, as it often is in a new leader's first turns.
+            -XX:+UnlockExperimentalVMOptions
+            -XX:PerMethodSpecTrapLimit=0
+            """;
+
     /** The JDK's code that generates classes. */
     private static final List<String> HOT_WITHOUT_A_CACHE = List.of(
             "jdk.internal.classfile.",
@@ -53,7 +59,7 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     static String of(Role role, List<ProcessSpec> members) {
-        return of(role) + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
+        return of(role) + (role == Role.FUNDS ? NO_SPECULATION : "") + (isOneOfMany(role, members) ? ONE_OF_MANY : "");
     }
 
     /** Whether a process of this role puts off the optimising compiler. */

@@ -21,6 +21,7 @@ import kestrel.pipeline.health.ReplicaIntegrity;
 import kestrel.pipeline.health.ServiceStatus;
 import kestrel.pipeline.health.Vital;
 import kestrel.pipeline.health.Vitals;
+import kestrel.pipeline.health.Warming;
 import kestrel.pipeline.mesh.MessageType;
 import kestrel.pipeline.mesh.Relays;
 import kestrel.pipeline.spec.ProcessSpec;
@@ -365,7 +366,17 @@ public final class Readiness {
                 return Optional.of(other + " has not heard from every shard");
             }
         }
-        return Optional.empty();
+        boolean leads =
+                Site.status(survey, member.name()).filter(ProcessStatus::leader).isPresent();
+        return Site.unless(
+                !leads || members.stream().anyMatch(other -> !other.equals(member.name()) && isWarm(other)),
+                "both members that could take the lead from " + member.name() + " are still warming up");
+    }
+
+    private boolean isWarm(String process) {
+        return Site.status(survey, process)
+                .filter(status -> status.warming() == Warming.NO)
+                .isPresent();
     }
 
     private static Set<Integer> liveServices(QuorumView outlook) {

@@ -20,7 +20,8 @@ class ApiDrillTest {
         CompletableFuture<?> played;
         try (WarmUpCluster throwaway =
                 new WarmUpCluster(new Script(false, 1, 2000, PATIENCE, List.of("gateway-0")), false)) {
-            played = CompletableFuture.runAsync(() -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false));
+            played = CompletableFuture.runAsync(
+                    () -> WarmUpNode.play(throwaway.part("gateway-0"), () -> false, _ -> {}));
             assertThat(Wait.until(PATIENCE, () -> threads().containsAll(DOOR_THREADS)))
                     .isTrue();
         }

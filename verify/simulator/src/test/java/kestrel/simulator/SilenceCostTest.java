@@ -1,0 +1,190 @@
+package kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import kestrel.client.Client;
+import kestrel.client.Event;
+import kestrel.client.Report;
+import kestrel.client.TransferBatch;
+import kestrel.pipeline.mesh.MessageType;
+import kestrel.pipeline.spec.ClusterSpec;
+import kestrel.pipeline.spec.ProcessSpec;
+import kestrel.pipeline.spec.ServiceNames;
+import kestrel.pipeline.spec.Setting;
+import kestrel.pipeline.spec.Tuning;
+import kestrel.protocol.Allowance;
+import kestrel.protocol.Asset;
+import kestrel.protocol.Encoder;
+import kestrel.protocol.Request;
+import kestrel.protocol.Side;
+import kestrel.protocol.TimeInForce;
+import kestrel.protocol.client.Accounts;
+import kestrel.protocol.funds.Call.Transfers.Row;
+import kestrel.simworld.Host;
+import kestrel.simworld.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The longest wait that a silent machine costs with default settings, in simulated time. Work is nearly free here, so this is what the
+ * timeouts and round trips alone add up to.
+ */
+class SilenceCostTest {
+    enum Victim {
+        TWIN,
+        FOLLOWER,
+        LEADER,
+        GATEWAY,
+        ZONE
+    }
+
+    /** Only the sizes of files differ from the defaults. */
+    private static final Tuning TUNING = Tuning.DEFAULT
+            .with(Setting.FUNDS_SEGMENT_BYTES, 4 << 20)
+            .with(Setting.FUNDS_CACHE_BYTES, 4 << 20)
+            .with(Setting.SEGMENT_BYTES, 1 << 20)
+            .with(Setting.CACHE_BYTES, 1 << 20);
+
+    private static final int SHARDS = 3;
+    private static final int ACCOUNTS = 8;
+    private static final long GAP_NANOS = 1_000_000;
+    private static final int REQUESTS_PER_READ = 5;
+    private static final String ZONE = "0";
+
+    private final World world = new World(1);
+    private long longestNanos;
+
+    @ParameterizedTest
+    @CsvSource({"TWIN, 1, 25", "FOLLOWER, 1, 25", "LEADER, 1, 15", "GATEWAY, 1, 35", "ZONE, 1, 15", "ZONE, 2, 15"})
+    void beyondAnyElectionACutCostsAtMost(Victim victim, int partitions, long millis) {
+        Cluster cluster = inThreeZones(partitions);
+        await(cluster, cluster::isLive);
+        List<Sender> senders = List.of(new Sender(cluster, 0), new Sender(cluster, 1));
+        await(cluster, () -> senders.stream().allMatch(sender -> sender.client.isReady()));
+        senders.forEach(sender -> sender.fund(cluster));
+        gatherLeaders(cluster);
+        senders.forEach(Sender::send);
+        // The detectors must first find their peers steady.
+        world.runFor(Duration.ofSeconds(4));
+
+        List<Machine> lost = choose(victim, cluster);
+        cluster.cutOff(lost);
+        lost.forEach(machine -> senders.forEach(sender -> world.network().cutBothWays(machine.host, sender.host)));
+        longestNanos = 0;
+        long cutNanos = world.nanos();
+        await(cluster, () -> isLedWithout(cluster, lost));
+        long leaderlessNanos = world.nanos() - cutNanos;
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(longestNanos - leaderlessNanos).isLessThan(millis * 1_000_000);
+        assertThat(senders).allMatch(sender -> sender.client.outstanding() < 10);
+    }
+
+    private static boolean isLedWithout(Cluster cluster, List<Machine> lost) {
+        return cluster.machines.stream()
+                        .filter(machine -> machine.isFunds() && !lost.contains(machine) && machine.leads())
+                        .count()
+                == cluster.blueprint.spec().groups().size();
+    }
+
+    private static List<Machine> choose(Victim victim, Cluster cluster) {
+        List<Machine> members = cluster.holders(ServiceNames.funds(0));
+        return switch (victim) {
+            case TWIN -> cluster.holders(ServiceNames.shard(0)).subList(0, 1);
+            case FOLLOWER -> List.of(members.get(1));
+            case LEADER -> members.stream().filter(Machine::leads).toList();
+            case GATEWAY -> cluster.machines.stream().filter(Machine::isGateway).limit(1).toList();
+            case ZONE -> cluster.machines.stream().filter(machine -> machine.process.zone().equals(ZONE)).toList();
+        };
+    }
+
+    private void gatherLeaders(Cluster cluster) {
+        for (int group : cluster.blueprint.spec().groups()) {
+            List<Machine> members = cluster.holders(ServiceNames.funds(group));
+            Encoder successor = new Encoder().text(members.getFirst().name());
+            cluster.watcher.post(() -> members.stream()
+                    .skip(1)
+                    .forEach(other -> cluster.inspector.call(other.name(), MessageType.HAND_OVER, successor, _ -> {})));
+            await(cluster, members.getFirst()::leads);
+        }
+    }
+
+    private void onAnswered(long dueNanos) {
+        longestNanos = Math.max(longestNanos, world.nanos() - dueNanos);
+    }
+
+    private void await(Cluster cluster, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(20)))
+                .as(cluster::describe)
+                .isTrue();
+    }
+
+    /** The last digit of a process's name is its zone. */
+    private Cluster inThreeZones(int partitions) {
+        Duration none = Duration.ZERO;
+        Scenario scenario = new Scenario(
+                partitions, 3, SHARDS, SHARDS, 1, 1, none, none, none, List.of(), false, false, TUNING);
+        Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
+        List<ProcessSpec> zoned = drawn.spec().processes().stream()
+                .map(process -> process.movedTo(
+                        process.address(),
+                        process.name().substring(process.name().length() - 1)))
+                .toList();
+        ClusterSpec spec = new ClusterSpec(drawn.spec().id(), Blueprint.SECRET, zoned, drawn.spec().tuning());
+        return new Cluster(world, new Blueprint(spec, drawn.venue()));
+    }
+
+    /** Its orders meet an empty book. A read must wait until funds has heard that from the shard. */
+    private final class Sender {
+        final Host host;
+        final Client client;
+        private final long firstAccount;
+        private long lastId;
+
+        Sender(Cluster cluster, int gateway) {
+            firstAccount = 1 + (long) gateway * ACCOUNTS;
+            host = world.host("client-" + gateway);
+            Accounts own = Accounts.range(firstAccount, firstAccount + ACCOUNTS - 1);
+            client = host.start(platform ->
+                    new Client(platform, cluster.blueprint.clientOptions(gateway).accounts(own), this::onReport));
+        }
+
+        void fund(Cluster cluster) {
+            List<Row> rows = new ArrayList<>();
+            for (long account = firstAccount; account < firstAccount + ACCOUNTS; account++) {
+                for (Asset asset : cluster.blueprint.listing().assets()) {
+                    rows.add(new Row(account, asset.id(), 1_000_000));
+                }
+            }
+            List<CompletableFuture<?>> funded = new ArrayList<>();
+            host.post(() -> funded.add(client.transfer(new TransferBatch("in-" + firstAccount, rows), _ -> {})));
+            await(cluster, () -> !funded.isEmpty() && funded.getFirst().isDone());
+        }
+
+        void send() {
+            long id = ++lastId;
+            long dueNanos = world.nanos();
+            Request order = new Request().limit(firstAccount + id % ACCOUNTS, id, (int) (id % SHARDS), Side.BUY, TimeInForce.IOC, 1, 1);
+            host.post(() -> assertThat(client.offer(order, dueNanos)).isTrue());
+            if (id % REQUESTS_PER_READ == 0) {
+                host.post(() -> read(order.account, dueNanos));
+            }
+            world.after(GAP_NANOS, this::send);
+        }
+
+        private void read(long account, long dueNanos) {
+            var _ = client.balances(account)
+                    .thenRun(() -> onAnswered(dueNanos));
+        }
+
+        private void onReport(Report report) {
+            if (report.event == Event.DONE) {
+                onAnswered(report.tag);
+            }
+        }
+    }
+}

@@ -97,8 +97,12 @@ class SilenceCostTest {
             case TWIN -> cluster.holders(ServiceNames.shard(0)).subList(0, 1);
             case FOLLOWER -> List.of(members.get(1));
             case LEADER -> members.stream().filter(Machine::leads).toList();
-            case GATEWAY -> cluster.machines.stream().filter(Machine::isGateway).limit(1).toList();
-            case ZONE -> cluster.machines.stream().filter(machine -> machine.process.zone().equals(ZONE)).toList();
+            case GATEWAY ->
+                cluster.machines.stream().filter(Machine::isGateway).limit(1).toList();
+            case ZONE ->
+                cluster.machines.stream()
+                        .filter(machine -> machine.process.zone().equals(ZONE))
+                        .toList();
         };
     }
 
@@ -126,15 +130,16 @@ class SilenceCostTest {
     /** The last digit of a process's name is its zone. */
     private Cluster inThreeZones(int partitions) {
         Duration none = Duration.ZERO;
-        Scenario scenario = new Scenario(
-                partitions, 3, SHARDS, SHARDS, 1, 1, none, none, none, List.of(), false, false, TUNING);
+        Scenario scenario =
+                new Scenario(partitions, 3, SHARDS, SHARDS, 1, 1, none, none, none, List.of(), false, false, TUNING);
         Blueprint drawn = Blueprint.draw(scenario, Allowance.UNLIMITED, world.newRandom());
         List<ProcessSpec> zoned = drawn.spec().processes().stream()
                 .map(process -> process.movedTo(
                         process.address(),
                         process.name().substring(process.name().length() - 1)))
                 .toList();
-        ClusterSpec spec = new ClusterSpec(drawn.spec().id(), Blueprint.SECRET, zoned, drawn.spec().tuning());
+        ClusterSpec spec = new ClusterSpec(
+                drawn.spec().id(), Blueprint.SECRET, zoned, drawn.spec().tuning());
         return new Cluster(world, new Blueprint(spec, drawn.venue()));
     }
 
@@ -149,8 +154,8 @@ class SilenceCostTest {
             firstAccount = 1 + (long) gateway * ACCOUNTS;
             host = world.host("client-" + gateway);
             Accounts own = Accounts.range(firstAccount, firstAccount + ACCOUNTS - 1);
-            client = host.start(platform ->
-                    new Client(platform, cluster.blueprint.clientOptions(gateway).accounts(own), this::onReport));
+            client = host.start(platform -> new Client(
+                    platform, cluster.blueprint.clientOptions(gateway).accounts(own), this::onReport));
         }
 
         void fund(Cluster cluster) {
@@ -168,7 +173,8 @@ class SilenceCostTest {
         void send() {
             long id = ++lastId;
             long dueNanos = world.nanos();
-            Request order = new Request().limit(firstAccount + id % ACCOUNTS, id, (int) (id % SHARDS), Side.BUY, TimeInForce.IOC, 1, 1);
+            Request order = new Request()
+                    .limit(firstAccount + id % ACCOUNTS, id, (int) (id % SHARDS), Side.BUY, TimeInForce.IOC, 1, 1);
             host.post(() -> assertThat(client.offer(order, dueNanos)).isTrue());
             if (id % REQUESTS_PER_READ == 0) {
                 host.post(() -> read(order.account, dueNanos));
@@ -177,8 +183,7 @@ class SilenceCostTest {
         }
 
         private void read(long account, long dueNanos) {
-            var _ = client.balances(account)
-                    .thenRun(() -> onAnswered(dueNanos));
+            var _ = client.balances(account).thenRun(() -> onAnswered(dueNanos));
         }
 
         private void onReport(Report report) {

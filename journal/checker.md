@@ -62,6 +62,21 @@ The direct form checks 0.38 million requests a second at full size. In the paral
 are look-ups in the large tables of balances, orders and ids. Huge pages changed nothing (3.1 million a second on eight
 threads either way), and the parallel collector gave 3.4. More threads are what helps: 4.8 million on sixteen.
 
+## Two million a second, from generators
+
+Ten minutes at that rate are 60 GB of record, and a run failed once its backlog filled the machines' memory. Three things could limit the checker. `Throughput 12 10 20000000 1000000 merged`
+gives each thread's processor time, here on a crowded host:
+
+| Limit | For each request of the run | Allows | Change |
+|---|---|---|---|
+| Memory for the backlog | 50 bytes | About 90 s, on a checker of 4 cores | Generators move their backlog to a file, on a thread of its own |
+| The one thread that merges the recordings | 0.25 µs | 4 million a second | None |
+| The busiest of six pair threads | 0.29 µs | 3.4 million a second | The busiest pair has a thread to itself. The gain of that alone was not measured |
+
+**Wrong guess:** that the merger stops near 2 million a second. That came from 0.5 µs measured at a low rate. The plan was to derive ticks from the clocks, so that each pair thread could merge for itself, on any machine.
+But the account stage visits every tick, and a tick as coarse as the clocks' error would excuse a read that follows its fill at once. With twice the room that is needed, it was not built.
+These figures are from a synthetic history. A run of ten minutes on separate machines has yet to be made.
+
 ## Bugs found
 
 The doctored histories showed two wrong names, though no missed violation. An id that had been refused and then sent again

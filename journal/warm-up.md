@@ -55,6 +55,25 @@ A gateway's stand-in opens its doors too, and three in ten of the drill's accoun
 that is behind misses messages, so the slow helper does not starve the other roles of traffic. A gateway that starts after a crash is not warmed: its
 clients come back within seconds, and a stand-in would share their heap and its collections.
 
+## A successor that is really warm
+
+Later traces showed that a warmed follower still had 127 to 157 methods optimised in its first 4 s of leading, against 12 to 34 for a member that had led before. The cause was code that runs once a batch:
+the follower led only a third of its drill, and the drill had no backlog. Three more holes were found by reading:
+
+- On 4 cores the planned warm-up ended after 2 s, and took the place of the follower's. Now each JVM counts what it has logged as a leader, and has the follower's drill until that is 4 MiB.
+- A member of the order log practised as a funds member, and at a planned start the order log's lead was never passed round.
+- `restart` stopped the leader while both followers were still warming up.
+
+| One run each on a crowded host, at 100,000 a second | Optimised in the first 4 s of leading | Their bytecode | Quickly compiled | Traps |
+|---|---|---|---|---|
+| As it was | 118 | 10.2 KB | 134 | 0 |
+| It leads most terms, the drill has bursts, and speculation is off | 36 | 2.1 KB | 64 | 0 |
+
+`PerMethodSpecTrapLimit=0` is for speculation on nulls, which the other limits miss. Neither run above had such a trap. In the earlier traces it deoptimised the deciding path in three of four
+repeated takeovers, and in none of six with speculation off. `-XX:-UseTypeSpeculation` does the same, but makes the start-up cache unusable.
+
+Not built: a lost link in the drill, since no trap was left to remove; and having each member lead under real load before the venue opens, which would need real traffic.
+
 ## The trap limits stay
 
 `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` cost the state machines 12%, and the hope was that a warm-up would take every rare branch. With the JVM's
